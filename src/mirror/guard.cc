@@ -201,7 +201,7 @@ void Guard::step() {
   watch_backlog();
   watch_shipping();
   watch_starvation();
-  const Lsn begin = rule_holds("mirror-from-the-standby") ? tails_begin() : store_.durable();
+  const Lsn begin = rule_holds("mirror-from-the-standby") ? new_tails_begin() : store_.durable();
   const bool may_mirror = !behind_until_ && (!is_displaced_ || mirrors_before_unsealing()) &&
                           !is_aside_ && !sealing_since_;
   neighbours_.tend(may_mirror ? std::optional(begin) : std::nullopt, needed_links());
@@ -261,6 +261,17 @@ std::optional<HeldTail> Guard::tail_on(const std::string& node) const {
 
 Lsn Guard::tails_begin() const {
   return trail_ ? std::max(trail_->end(), delivered()) : delivered();
+}
+
+// A local copy that is behind the standby could else not be brought to a seal.
+Lsn Guard::new_tails_begin() const {
+  const std::optional<Lsn> needed = events_.local_copy_needs();
+  const bool is_at_hand = needed && trail_ &&
+                          *needed >= std::max({trimmed_, run_begin_, trail_->floor()}) &&
+                          neighbours_.has_records_from(*needed);
+  return is_at_hand && rule_holds("tails-begin-at-the-local-copy")
+             ? std::min(*needed, tails_begin())
+             : tails_begin();
 }
 
 // A stand-in tells the standby no terms. So a new trail begins only once that has a record of this
@@ -402,8 +413,10 @@ void Guard::change_key() {
 // A new channel or a backlog needs the disk. A stand-in does not, and the shard will soon answer no
 // write anyway, so it seals itself and stands aside as if it had been taken over.
 void Guard::step_aside_if_stuck() {
+  if (!disk_.hangs() || !rule_holds("hung-disk-steps-aside")) return;
+  // An heir could take the writes that wait here.
   const auto end =
-      disk_.hangs() && rule_holds("hung-disk-steps-aside") ? events_.stuck_at() : std::nullopt;
+      has_named_an_heir_ && disk_.holds_writes() ? events_.answered_up_to() : events_.stuck_at();
   // With no mirrors, only this disk has what the standby lacks, and it may yet give that.
   if (!end || (!binds(registered_) && last_delivered_.value_or(*end) < *end)) return;
   is_displaced_ = true;

@@ -46,6 +46,7 @@ class Guard {
     std::function<proto::Bequest()> bequest;
     // Null if the shard cannot have been handed over.
     std::function<std::unique_ptr<Title>(Callback<> on_clear)> ask_for_title;
+    std::function<Lsn()> answered_up_to;
   };
 
   // The key must be ALONE or of an earlier epoch, and this run must have appended nothing yet.
@@ -99,6 +100,7 @@ class Guard {
   Lsn delivered() const;
   Lsn tails_begin() const;
   Lsn delivered_to_all() const;
+  Lsn new_tails_begin() const;
   void follow_standby();
   void take_trail(proto::Trail trail);
   void inherit_trail(const Custody& key);

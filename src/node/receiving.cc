@@ -23,6 +23,7 @@ using ship::proto::Volume;
 
 constexpr Nanos kEnquiryInterval = 2s;
 constexpr Nanos kRoomInterval = 2s;
+constexpr Nanos kRoomIntervalWhileFilling = 50ms;
 constexpr std::size_t kMostCutsOnTheirWay = 16;
 
 }  // namespace
@@ -245,6 +246,9 @@ void Receiving::end_old_content(Lsn lsn) {
 
 Status Receiving::follow_owner(const ship::proto::Follow& order) {
   auto later = [](const char* why) { return std::unexpected(Error{why, EAGAIN}); };
+  if (lacks_room_to_fill())
+    return fail("the disk of {} has no room for more of it", copy_.node.name);
+  if (room_timer_->is_set()) room_timer_->set(kRoomIntervalWhileFilling);
   const bool sets_aside = state().has_unpromoted() && !state().unpromoted().has_end();
   const bool must_set_aside =
       order.is_foreign() && !sets_aside && rule_holds("a-local-copy-sets-lost-writes-aside");
@@ -411,17 +415,30 @@ mirror::proto::Readiness Receiving::readiness() const {
   return readiness;
 }
 
-// An owner that cannot apply its journal soon answers no write.
 void Receiving::measure_room() {
   if (!copy_.is_local_copy()) return room_timer_->set(kRoomInterval);
-  auto measure = [&disk = copy_.env.disk, folder = copy_.disk.folder(),
-                  wanted = store().capacity()] {
-    return disk.free_bytes(folder).value_or(wanted) < wanted ? fail("too little") : Status{};
+  const auto free = std::make_shared<std::uint64_t>();
+  auto measure = [&disk = copy_.env.disk, folder = copy_.disk.folder(), free] {
+    *free = disk.free_bytes(folder).value_or(UINT64_MAX);
+    return Status{};
   };
-  copy_.disk.run(measure, lifetime_.guard([this](const Status& is_enough) {
-    if (replica_) replica_->set_cramped(!is_enough);
-    room_timer_->set(kRoomInterval);
-  }));
+  copy_.disk.run(measure, lifetime_.guard([this, free](const Status&) { on_room(*free); }));
+}
+
+// An owner that cannot apply its journal soon answers no write. That goes for this copy if it
+// inherits, and for the node's own shards, so a copy that is being filled stops short of it.
+void Receiving::on_room(std::uint64_t free_bytes) {
+  if (!replica_) return;
+  const bool is_filling = replica_->inbox().newest().round() != 0;
+  const std::uint64_t to_come = is_filling ? store().capacity() : 0;
+  replica_->set_cramped(free_bytes < store().capacity() + to_come);
+  room_timer_->set(is_filling ? kRoomIntervalWhileFilling : kRoomInterval);
+  if (lacks_room_to_fill()) copy_.hang_up();
+}
+
+bool Receiving::lacks_room_to_fill() const {
+  return replica_->is_cramped() && replica_->inbox().newest().round() != 0 &&
+         rule_holds("a-local-copy-leaves-room");
 }
 
 void Receiving::note_whole_volumes(const HeldCut& image) {

@@ -55,6 +55,8 @@ class Receiving : public Role {
   void note_whole_volumes(const ship::proto::HeldCut& image);
   void ask_the_other_site();
   void measure_room();
+  void on_room(std::uint64_t free_bytes);
+  bool lacks_room_to_fill() const;
   void describe_image(const ship::proto::HeldCut& held, admin::proto::ShardStatus& status) const;
   void describe_kept(const wire::SiteRecord& record, admin::proto::ShardStatus& status) const;
   void describe_parting(const wire::Parting& parting, const ship::KeptCuts& kept,

@@ -163,7 +163,8 @@ void Primary::on_home() {
           [this] { return sender_ && sender_->is_held_by_the_link(); },
           [this] { site_->station().note_keeping_up(); },
           [this] { return local_feed_ ? local_feed_->needs_from() : std::nullopt; },
-          [this] { return bequest(); }, std::bind_front(&Primary::ask_for_title, this)});
+          [this] { return bequest(); }, std::bind_front(&Primary::ask_for_title, this),
+          [this] { return gate_.answerable(); }});
   if (const auto seal = clearance_->standing_seal()) guard_->begin_under(*seal);
 }
 

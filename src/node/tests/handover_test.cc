@@ -71,6 +71,9 @@ TEST(Handover, FollowsTheLossOfAHostWithin30SecondsAndTheHostComesBackAsTheCopy)
           rig.hosts().start("east-0");
         },
         [](auto&) {}}},
+      {"hung disk",
+       {[](auto& rig) { rig.machine("east-0").timing().disk = fake::kHung; },
+        [](auto& rig) { rig.machine("east-0").timing().disk = 0ns; }}},
       {"freeze",
        {[](auto& rig) { rig.machine("east-0").pause(); },
         [](auto& rig) { rig.machine("east-0").resume(); }}}};
@@ -102,6 +105,68 @@ TEST(Handover, FollowsTheLossOfARack) {
   rig.run_for(1s);
   rig.hosts().start_the_dead();
   EXPECT_OK(rig.catch_up());
+}
+
+TEST(Handover, LetsALostHostLeaveTheConfigAndItsCopiesBeRebuiltElsewhere) {
+  HandoverRig rig(1, {.east_nodes = 4, .shards = 1, .source_copies = 2});
+  ASSERT_OK(rig.start());
+  rig.hosts().wipe("east-0");
+  ASSERT_OK(rig.await_serving("east-1"));
+  config::Config file = rig.config();
+  file.nodes.erase("east-0");
+  file.shards.at("s0").home["east"] = "east-1";
+  rig.edit(file);
+  admin::Desk desk = rig.desk();
+  ASSERT_OK(rig.hosts().reload(desk));
+  ASSERT_OK(rig.await_movable());
+  rig.machine("east-1").kill();
+  ASSERT_OK(rig.await_serving("east-2"));
+  rig.hosts().start("east-1");
+  EXPECT_OK(rig.catch_up());
+}
+
+// tails-begin-at-the-local-copy
+TEST(Handover, ReachesACopyThatLaggedWhenTheMirrorsWereChosen) {
+  HandoverRig rig(1, {.shards = 1,
+                      .journal_bytes = 8 * kMiB,
+                      .source_copies = 2,
+                      .mirrors = config::Mirrors::kOff});
+  ASSERT_OK(rig.Cluster::start(simulator::kLight));
+  rig.run_for(2s);
+  rig.machine("east-1").timing().background_job = {900ms, 900ms};
+  config::Config file = rig.config();
+  file.mirrors = config::Mirrors::kAuto;
+  rig.edit(file);
+  bool has_gone = false;
+  rig.etcd().on_write([&](const auto&, const auto&) {
+    if (rig.key().state() != Custody::MIRRORED || std::exchange(has_gone, true)) return;
+    rig.world().after(20ms, [&] {
+      rig.machine("east-0").kill();
+      rig.machine("east-1").timing() = {};
+    });
+  });
+  rig.run_for(1s);
+  admin::Desk desk = rig.desk();
+  std::ignore = rig.hosts().reload(desk);  // It may miss east-0.
+  EXPECT_OK(rig.await_serving("east-1"));
+}
+
+// a-local-copy-leaves-room
+TEST(Handover, ACopyThatIsBeingFilledLeavesRoomForItsNodesOwnShards) {
+  HandoverRig rig(1,
+                  {.shards = 1, .data_bytes = 12 * kMiB, .source_copies = 2, .is_prefilled = true});
+  ASSERT_OK(rig.start());
+  rig.traffic().stop();
+  rig.hosts().wipe("east-1");
+  fake::Disk& disk = rig.machine("east-1").disk();
+  const auto ample = std::exchange(disk.faults().capacity, 8 * kMiB);
+  rig.machine("east-1").timing().disk = 10ms;
+  rig.hosts().start("east-1");
+  ASSERT_OK(rig.await("it to stop", [&] { return rig.prospect().problem().contains("no room"); }));
+  rig.run_for(3s);
+  EXPECT_LT(disk.bytes_used(), 8 * kMiB - 256 * kKiB);
+  disk.faults().capacity = ample;
+  EXPECT_OK(rig.await_movable());
 }
 
 // a-planned-stop-moves-nothing
