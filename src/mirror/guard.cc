@@ -100,6 +100,7 @@ bool Guard::mirrors_before_unsealing() const {
 
 void Guard::set_options(Options options) {
   if (options.terms != options_.terms) trail_.reset();
+  if (!options.needs_lease) title_.reset();  // Nobody would answer it any more.
   options_ = std::move(options);
   neighbours_.set_options(options_.neighbours);
 }

@@ -201,8 +201,11 @@ Status check_harmless(const config::Config& running, const config::Config& next,
     const bool leaves_home = owner == shard.home.at(self.site) && owner != then.home.at(self.site);
     if (owner_in(next, name) != owner || (leaves_home && !is_accepted) ||
         (owner == node && !next.has_copy_on(name, self))) {
-      return fail("shard {} has its data on {}, which the new config would not give it", name,
-                  owner);
+      return fail("shard {} has its data on {}, which the new config would not give it{}", name,
+                  owner,
+                  running.source_copies > 1 && owner != shard.home.at(self.site)
+                      ? ": run `tidemark move --home` for it first"
+                      : "");
     }
   }
   return {};

@@ -432,7 +432,9 @@ void Receiving::on_room(std::uint64_t free_bytes) {
   const bool is_filling = replica_->inbox().newest().round() != 0;
   const std::uint64_t to_come = is_filling ? store().capacity() : 0;
   replica_->set_cramped(free_bytes < store().capacity() + to_come);
-  room_timer_->set(is_filling ? kRoomIntervalWhileFilling : kRoomInterval);
+  room_timer_->set(is_filling || (first_channel_ && replica_->is_connected())
+                       ? kRoomIntervalWhileFilling
+                       : kRoomInterval);
   if (lacks_room_to_fill()) copy_.hang_up();
 }
 

@@ -59,17 +59,14 @@ void Clearance::give_way_to(const wire::Owner& owner) {
 }
 
 // Such a disk lacks the heir's writes, and is not to blame for that.
-bool Clearance::may_have_been_handed_over() {
-  if (stage_ != Stage::kHearing || site_.other_owner.empty()) return false;
-  if (key_) return !has_read_key_;
+void Clearance::unless_handed_over(Callback<> blame) {
+  if (site_.other_owner.empty()) return blame();
   const ship::Terms& terms = options_.terms;
   key_.emplace(env_.etcd, mirror::key_of(terms.shard), mirror::kVersion);
-  key_->read([this, &terms](const Status&) {
-    has_read_key_ = true;
+  key_->read([this, &terms, blame = std::move(blame)](const Status&) mutable {
     const wire::Owner& owner = mirror::owner_in(key_->value(), terms.epoch.number());
-    wire::is_later(owner, wire::last_move(terms.epoch, terms.shard)) ? give_way_to(owner) : step();
+    wire::is_later(owner, wire::last_move(terms.epoch, terms.shard)) ? give_way_to(owner) : blame();
   });
-  return true;
 }
 
 bool Clearance::has_acceded(bool is_forgotten) {
@@ -127,10 +124,11 @@ void Clearance::step() {
   }
   const mirror::Ruling now = ruling();
   if (now.verdict == Verdict::kLost) {
-    if (may_have_been_handed_over()) return;
     const auto owed = now.who_knows == "the standby" ? shortfall() : std::nullopt;
     stage_ = Stage::kEnded;
-    return owed ? events_.on_short(*owed) : events_.on_lost(now.who_knows);
+    return unless_handed_over([this, owed, who = now.who_knows] {
+      owed ? events_.on_short(*owed) : events_.on_lost(who);
+    });
   }
   if (stage_ == Stage::kHearing && now.verdict == Verdict::kServe) come_home(now.is_new);
   if (stage_ == Stage::kNew) introduce_itself();

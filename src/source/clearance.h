@@ -78,7 +78,7 @@ class Clearance {
   void step();
   void give_way(const wire::Epoch& later);
   void give_way_to(const wire::Owner& owner);
-  bool may_have_been_handed_over();
+  void unless_handed_over(Callback<> blame);
   bool has_acceded(bool is_forgotten);
   void come_home(bool is_new);
   bool may_unseal();
@@ -108,7 +108,6 @@ class Clearance {
   mirror::Witnesses peers_;
   mirror::Witnesses copies_;
   std::optional<wire::Register<mirror::Custody>> key_;
-  bool has_read_key_ = false;
   std::unique_ptr<mirror::Homecoming> homecoming_;
   std::optional<mirror::Accession> accession_;
   std::optional<Lsn> told_;

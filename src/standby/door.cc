@@ -84,7 +84,7 @@ Status Door::check_heir(wire::CallerId caller, const wire::Owner& heir,
     return fail("only {} may ship shard {}", owner(), shard_.name);
   }
   const bool holds_nothing = replica.inbox().newest().epoch() != events_.epoch().number();
-  if (config_.source_copies > 1 || node.name == owner() || holds_nothing) return {};
+  if (has_had_local_copies_ || node.name == owner() || holds_nothing) return {};
   return fail("{} may inherit shard {} only while replication.source_copies is 2", node.name,
               shard_.name);
 }
@@ -107,6 +107,7 @@ void Door::hang_up() {
 }
 
 void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Bytes body) {
+  has_had_local_copies_ |= config_.source_copies > 1;
   // A reload may have ended its right since it called.
   if (!may_call(callers_.peer(caller)))
     return caller == sender_ ? hang_up() : callers_.drop(caller);

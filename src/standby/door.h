@@ -60,6 +60,7 @@ class Door {
   std::optional<wire::CallerId> sender_;
   bool has_only_greeted_ = false;
   bool has_had_sender_ = false;
+  bool has_had_local_copies_ = false;  // A reload that ends them may overtake a handover.
   Replica::Sender sender_kind_ = Replica::Sender::kOwner;
   Nanos heard_at_{};                                   // From the sender.
   Replica* replica_ = nullptr;                         // While there is a sender.

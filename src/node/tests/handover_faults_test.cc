@@ -181,6 +181,57 @@ TEST(HandoverFaults, AnOwnerStartsOnTheWordOfItsCopyOrTheStandbyOrTheOperator) {
   EXPECT_OK(rig.await_serving("east-0"));
 }
 
+TEST(HandoverFaults, AnOwnerWaitsForNoWordOnceItHasNoLocalCopy) {
+  HandoverRig rig(1, {.east_nodes = 4, .shards = 1, .source_copies = 2});
+  ASSERT_OK(rig.start());
+  rig.hosts().stop("east-0");
+  rig.run_for(6s);
+  rig.hosts().give_own_file("east-0", rig.config());
+  config::Config file = rig.config();
+  file.source_copies = 1;
+  rig.edit(file);
+  admin::Desk desk = rig.desk();
+  std::ignore = rig.hosts().reload(desk);  // It misses east-0.
+  rig.hosts().start("east-0");
+  EXPECT_OK(rig.await_serving("east-0"));
+}
+
+TEST(HandoverFaults, AnOldOwnerThatFirstMeetsTheHeirsNoteDoesNotBlameItsDisk) {
+  for (int seed = 1; seed <= 6; ++seed) {
+    HandoverRig rig(seed);
+    ASSERT_OK(rig.start());
+    ASSERT_OK(rig.catch_up());
+    rig.network().isolate("east-0");
+    rig.etcd().faults().unreachable_from = {"east-0"};
+    ASSERT_OK(rig.await_serving("east-1"));
+    rig.run_for(seed * 370ms);
+    rig.etcd().faults().unreachable_from.clear();
+    ASSERT_OK(rig.await("it to step down", [&] {
+      EXPECT_FALSE(rig.hosts().node("east-0")->why_stopped("s0")) << "seed " << seed;
+      return !rig.status_on("east-0") || HasFailure();
+    }));
+  }
+}
+
+TEST(HandoverFaults, AReloadThatEndsLocalCopiesMayOvertakeIt) {
+  HandoverRig rig;
+  ASSERT_OK(rig.start());
+  rig.at_the_swap([&] { rig.machine("east-1").timing().disk = 300ms; });
+  ASSERT_OK(rig.order());
+  ASSERT_OK(rig.await("the swap", [&] { return rig.key().state() == Custody::HANDING_OVER; }));
+  rig.machine("east-1").pause();
+  config::Config file = rig.config();
+  file.source_copies = 1;
+  rig.edit(file);
+  admin::Desk desk = rig.desk();
+  std::ignore = rig.hosts().reload(desk);  // It misses east-1.
+  ASSERT_FALSE(rig.hosts().is_behind_the_file("west-0"));
+  rig.machine("east-1").timing().disk = 0ns;
+  rig.machine("east-1").resume();
+  ASSERT_OK(rig.await_serving("east-1"));
+  EXPECT_OK(rig.catch_up());
+}
+
 // compare-an-owner-that-passed-the-seal, set-aside-what-passed-the-seal
 TEST(HandoverFaults, WhatTheOldOwnerHasPastTheSealIsSetAside) {
   HandoverRig rig;

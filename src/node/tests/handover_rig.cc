@@ -6,6 +6,10 @@ namespace tidemark::node {
 
 using admin::proto::ShardStatus;
 
+HandoverRig::HandoverRig(std::uint64_t seed, const simulator::Shape& shape) : Cluster(seed, shape) {
+  oracle().expect_handover(true);
+}
+
 HandoverRig::HandoverRig(std::uint64_t seed, config::Config config)
     : Cluster(seed, std::move(config)) {
   oracle().expect_handover(true);

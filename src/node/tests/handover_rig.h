@@ -11,8 +11,7 @@ inline constexpr simulator::Shape kOneToMove{.shards = 1, .source_copies = 2};
 
 class HandoverRig : public simulator::Cluster {
  public:
-  explicit HandoverRig(std::uint64_t seed = 1, const simulator::Shape& shape = kOneToMove)
-      : HandoverRig(seed, simulator::config_of(shape)) {}
+  explicit HandoverRig(std::uint64_t seed = 1, const simulator::Shape& shape = kOneToMove);
   HandoverRig(std::uint64_t seed, config::Config config);
 
   Status start(simulator::Load load = simulator::kLight);  // Until every shard could be moved.
