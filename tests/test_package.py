@@ -52,7 +52,7 @@ def test_lintian_has_no_complaint(package):
 def test_install_starts_nothing_and_purge_keeps_the_data(package):
     said = once_installed(package, """
         systemd-analyze verify tidemark{@east-0,-etcd,-map,-devices}.service \
-          tidemark-{database,drill}@db.target 2>&1
+          tidemark-{database,drill}@db.target tidemark-backup@west.{service,timer} 2>&1
         find /etc/systemd -name 'tidemark*'
         pgrep --uid tidemark || true
         stat -c '%U %a' /etc/tidemark /var/lib/tidemark

@@ -22,6 +22,7 @@ struct SnapshotOptions {
   std::set<std::string> databases;
   std::optional<std::string> at;
   std::optional<std::string> keep;
+  std::optional<std::string> since;
   bool keeps_changes = false;
   bool json = false;
 };
@@ -117,6 +118,31 @@ Status list(Session& session, SiteSnapshots& site, const SnapshotOptions& option
   return fail("there may be more, since no copy of {} answers", *listed.silent_shards.begin());
 }
 
+Result<std::optional<SnapshotStatus>> find_earlier(const SnapshotList& listed,
+                                                   const SnapshotStatus& later,
+                                                   const std::optional<std::string>& name) {
+  if (!name) return std::nullopt;
+  const auto earlier = listed.find(*name);
+  TRY(earlier);
+  auto order_of = [](const SnapshotStatus& one) {
+    return std::pair(one.about.point().epoch(), one.about.point().cut().number());
+  };
+  if (order_of(*earlier) <= order_of(later)) return *earlier;
+  return fail("snapshot {} is later than {}", *name, later.about.name());
+}
+
+// A copy that lacks the earlier snapshot has no list of changes.
+const std::string& choose_node(const std::string& shard, const std::vector<std::string>& nodes,
+                               const std::optional<SnapshotStatus>& earlier) {
+  if (!earlier) return nodes.front();
+  if (const auto holders = earlier->nodes_of.find(shard); holders != earlier->nodes_of.end()) {
+    const auto both = std::ranges::find_first_of(nodes, holders->second);
+    if (both != nodes.end()) return *both;
+  }
+  fmt::print(stderr, "No copy of {} has both snapshots, so all of it counts as changed.\n", shard);
+  return nodes.front();
+}
+
 Status list_exports(Session& session, SiteSnapshots& site, const SnapshotOptions& options) {
   const config::Config& config = session.config();
   const auto listed = session.await<SnapshotList>([&](auto done) { site.list(done); });
@@ -124,13 +150,17 @@ Status list_exports(Session& session, SiteSnapshots& site, const SnapshotOptions
   TRY(status);
   const Status whole = status->check_readable(config, options.databases);
   if (status->about.keeps_only_changes()) return whole;
+  const auto earlier = find_earlier(listed, *status, options.since);
+  TRY(earlier);
   Json all = Json::array();
   for (const auto& [shard, nodes] : status->nodes_of) {
-    const config::Node& node = config.nodes.at(nodes.front());
+    const config::Node& node = config.nodes.at(choose_node(shard, nodes, *earlier));
     for (const config::Volume& volume : config.shards.at(shard).volumes) {
       if (!status->sizes.contains(volume.name)) continue;
       if (!options.databases.empty() && !options.databases.contains(volume.database)) continue;
-      const std::string name = history::snapshot_export_name(status->about, volume.name);
+      const std::string name =
+          *earlier ? history::changes_export_name(status->about, (*earlier)->about, volume.name)
+                   : history::snapshot_export_name(status->about, volume.name);
       if (!options.json) fmt::print("{} {}\n", volume.name, uri_of(node, name));
       all.push_back({{"export", name},
                      {"uri", uri_of(node, name)},
@@ -192,8 +222,11 @@ void add_snapshot_commands(CLI::App& app) {
   creating.add_option("--at", options->at, kAtHelp);
   creating.add_option("--keep", options->keep, R"(Delete it after this time, such as "30d")");
   add("list", "List the snapshots, oldest first", list);
-  add_databases(
-      add("exports", "List a snapshot's volumes, each with its read-only NBD URI", list_exports));
+  CLI::App& exporting =
+      add("exports", "List a snapshot's volumes, each with its read-only NBD URI", list_exports);
+  add_databases(exporting);
+  exporting.add_option("--since", options->since,
+                       "Offer the blocks that changed since this snapshot");
   CLI::App& deleting = add("delete", "End a snapshot, and free its space", remove);
   deleting.add_flag("--keep-changes", options->keeps_changes,
                     "Keep just the list of the blocks that have changed since");

@@ -24,8 +24,9 @@ Result<std::vector<nbd::Run>> runs_of(View& view, store::Image& image, const Ext
 
 class Drill::Volume : public nbd::Export {
  public:
-  Volume(std::shared_ptr<Drill> drill, VolumeId id, std::uint64_t size)
-      : drill_(std::move(drill)), id_(id), size_(size) {}
+  Volume(std::shared_ptr<Drill> drill, VolumeId id, std::uint64_t size,
+         std::shared_ptr<nbd::Bitmap> bitmap)
+      : drill_(std::move(drill)), id_(id), size_(size), bitmap_(std::move(bitmap)) {}
 
   std::uint64_t size() const override { return size_; }
   bool read_only() const override { return drill_->access_ == Access::kReadOnly; }
@@ -53,6 +54,8 @@ class Drill::Volume : public nbd::Export {
     drill_->snapshot().run(kTurnBytes / 4, work, std::move(done));
   }
 
+  std::shared_ptr<nbd::Bitmap> bitmap() override { return bitmap_; }
+
  private:
   void change(const Extent& extent, Bytes data, Callback<Status> done) {
     if (read_only()) return done(std::unexpected(Error{"a snapshot is read-only", EPERM}));
@@ -68,6 +71,7 @@ class Drill::Volume : public nbd::Export {
   std::shared_ptr<Drill> drill_;
   VolumeId id_;
   std::uint64_t size_;
+  std::shared_ptr<nbd::Bitmap> bitmap_;
 };
 
 void Drill::read(const Extent& extent, Callback<Result<Bytes>> done) {
@@ -98,8 +102,9 @@ void Drill::read_with_partner(const Extent& extent, Callback<Result<Bytes>> done
       });
 }
 
-std::shared_ptr<nbd::Export> Drill::open(VolumeId volume, std::uint64_t size) {
-  return std::make_shared<Volume>(shared_from_this(), volume, size);
+std::shared_ptr<nbd::Export> Drill::open(VolumeId volume, std::uint64_t size,
+                                         std::shared_ptr<nbd::Bitmap> bitmap) {
+  return std::make_shared<Volume>(shared_from_this(), volume, size, std::move(bitmap));
 }
 
 }  // namespace tidemark::history

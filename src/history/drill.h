@@ -17,7 +17,8 @@ class Drill : public std::enable_shared_from_this<Drill> {
       : snapshot_(std::move(snapshot)), partner_(std::move(partner)), access_(access) {}
 
   // The export may outlive the snapshot's end, and then fails every request.
-  std::shared_ptr<nbd::Export> open(VolumeId volume, std::uint64_t size);
+  std::shared_ptr<nbd::Export> open(VolumeId volume, std::uint64_t size,
+                                    std::shared_ptr<nbd::Bitmap> bitmap = nullptr);
   Snapshot& snapshot() const { return *snapshot_; }
   std::uint64_t written_bytes() const { return written_bytes_; }
 

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -27,9 +28,27 @@ inline std::string drill_export_name(std::uint64_t cut_number, const std::string
                                      const std::string& volume) {
   return fmt::format("drill-{}{}{}/{}", cut_number, id.empty() ? "" : ".", id, volume);
 }
+inline std::string name_and_id_of(const proto::NamedSnapshot& snapshot) {
+  return fmt::format("{}.{:016x}", snapshot.name(), snapshot.id());
+}
 inline std::string snapshot_export_name(const proto::NamedSnapshot& snapshot,
                                         const std::string& volume) {
-  return fmt::format("snapshot-{}.{:016x}/{}", snapshot.name(), snapshot.id(), volume);
+  return fmt::format("snapshot-{}/{}", name_and_id_of(snapshot), volume);
+}
+// The same content, with a bitmap of what has changed since `earlier`.
+inline std::string changes_export_name(const proto::NamedSnapshot& snapshot,
+                                       const proto::NamedSnapshot& earlier,
+                                       const std::string& volume) {
+  std::string name = snapshot_export_name(snapshot, volume);
+  return name.insert(name.find('/'), "~" + name_and_id_of(earlier));
+}
+// Gives the snapshot's own export, and the earlier one's name and id.
+inline std::pair<std::string, std::optional<std::string>> split_changes_export_name(
+    const std::string& name) {
+  const std::size_t from = name.find('~');
+  const std::size_t to = name.find('/');
+  if (from >= to || to == std::string::npos) return {name, std::nullopt};
+  return {name.substr(0, from) + name.substr(to), name.substr(from + 1, to - from - 1)};
 }
 inline Status check_snapshot_name(const std::string& name) {
   constexpr std::size_t kLongest = 64;

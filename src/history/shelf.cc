@@ -308,7 +308,24 @@ void Shelf::let_go_of(const Snapshot& view) {
   }
 }
 
-Result<std::shared_ptr<nbd::Export>> Shelf::open(const std::string& export_name) {
+Result<ChangedBlocks::Earlier> Shelf::find_earlier(const std::string& name_and_id,
+                                                   const std::string& volume) const {
+  ChangedBlocks::Earlier earlier{name_and_id.substr(0, name_and_id.rfind('.'))};
+  TRY(check_snapshot_name(earlier.name));
+  for (const Entry& entry : entries_) {
+    const proto::NamedSnapshot& about = entry.about;
+    if (name_and_id_of(about) != name_and_id) continue;
+    if (about.is_deleted()) TRY(entry.check_readable());
+    const auto then = std::ranges::find(about.volumes(), volume, &proto::PastVolume::name);
+    if (!entry.hold || then == about.volumes().end() || !copy_.still_has(*then)) break;
+    earlier.hold = entry.hold;
+    earlier.size = then->size();
+  }
+  return earlier;
+}
+
+Result<std::shared_ptr<nbd::Export>> Shelf::open(const std::string& asked_name) {
+  const auto [export_name, since] = split_changes_export_name(asked_name);
   const std::string name = volume_of_export(export_name);
   const auto entry = std::ranges::find(entries_, export_name, [&](const Entry& one) {
     return snapshot_export_name(one.about, name);
@@ -331,21 +348,13 @@ Result<std::shared_ptr<nbd::Export>> Shelf::open(const std::string& export_name)
                                       Drill::Access::kReadOnly);
     entry->exports = exports;
   }
-  return exports->open(volume_id(name), volume->size());
-}
-
-std::vector<std::string> Shelf::earlier_than(std::uint64_t id, const std::string& volume) const {
-  const auto later =
-      std::ranges::find(entries_, id, [](const Entry& entry) { return entry.about.id(); });
-  std::vector<std::string> names;
-  for (const Entry& entry : entries_) {
-    if (later != entries_.end() && &entry != &*later && entry.hold &&
-        entry.about.layer() <= later->about.layer() && entry.hold->has(volume_id(volume)) &&
-        std::ranges::count(present_part_of(entry).point().evicted(), volume) == 0) {
-      names.push_back(entry.about.name());
-    }
-  }
-  return names;
+  if (!since) return exports->open(volume_id(name), volume->size());
+  auto earlier = find_earlier(*since, name);
+  TRY(earlier);
+  return exports->open(
+      volume_id(name), volume->size(),
+      std::make_shared<ChangedBlocks>(std::move(*earlier), exports->snapshot().shared_from_this(),
+                                      volume_id(name)));
 }
 
 Result<Held> Shelf::hold_of(const std::string& name) const {

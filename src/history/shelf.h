@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "history/changed_blocks.h"
 #include "history/drill.h"
 #include "history/overdue.h"
 #include "history/past.h"
@@ -44,10 +45,8 @@ class Shelf {
   Result<std::shared_ptr<Snapshot>> view_of(std::uint64_t id, bool is_pledge, PastVolumes& volumes);
   void let_go_of(const Snapshot& view);  // That one no longer ends with its snapshot.
   // Code ENOENT if there is no export of that name.
-  Result<std::shared_ptr<nbd::Export>> open(const std::string& export_name);
+  Result<std::shared_ptr<nbd::Export>> open(const std::string& asked_name);
 
-  // The names of those from which the changes of `volume` up to that snapshot can be listed.
-  std::vector<std::string> earlier_than(std::uint64_t id, const std::string& volume) const;
   Result<Held> hold_of(const std::string& name) const;
 
  private:
@@ -75,6 +74,8 @@ class Shelf {
   // As it can be read now: `evicted` names the volumes that have been removed since.
   proto::NamedSnapshot present_part_of(const Entry& entry) const;
   Result<Entry*> find_readable(std::uint64_t id);
+  Result<ChangedBlocks::Earlier> find_earlier(const std::string& name_and_id,
+                                              const std::string& volume) const;
 
   env::Env env_;
   Past& past_;

@@ -49,7 +49,7 @@ void Auditor::read_snapshots() {
       if (!status.nodes_of.contains(part.shard)) continue;
       for (const std::string& node : status.nodes_of.at(part.shard)) {
         read({part, node, status.about.point().cut(),
-              history::snapshot_export_name(status.about, "")});
+              history::snapshot_export_name(status.about, ""), status.about});
       }
     }
   }
@@ -67,7 +67,12 @@ void Auditor::read(const Reading& reading, std::size_t volume, Image so_far) {
   (*view)->read(0, static_cast<std::uint32_t>((*view)->size()),
                 lifetime_.guard(
                     [=, this, open = *view, so_far = std::move(so_far)](const Result<Bytes>& data) {
-                      if (data) read(reading, volume + 1, so_far + *data);
+                      if (!data) return;
+                      if (reading.snapshot) {
+                        bitmaps_.on_read(reading.node, *reading.snapshot,
+                                         reading.part.volumes[volume].name, *data);
+                      }
+                      read(reading, volume + 1, so_far + *data);
                     }));
 }
 

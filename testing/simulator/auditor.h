@@ -5,6 +5,7 @@
 #include "history/site_drill.h"
 #include "history/site_snapshots.h"
 #include "history/verification.h"
+#include "simulator/bitmaps.h"
 #include "simulator/cluster.h"
 
 namespace tidemark::simulator {
@@ -27,6 +28,7 @@ class Auditor {
     std::string node;
     wire::CutName cut;
     std::string prefix;  // Of its exports' names.
+    std::optional<Bitmaps::Snapshot> snapshot;
   };
   struct Snapshot {
     history::SnapshotStatus status;
@@ -42,6 +44,7 @@ class Auditor {
   const Parts* drill_parts_ = nullptr;
   std::unique_ptr<history::SiteSnapshots> site_snapshots_;
   std::vector<Snapshot> snapshots_;
+  Bitmaps bitmaps_{cluster_};
   std::size_t snapshots_begun_ = 0;
   std::unique_ptr<history::Verification> verification_;
   std::map<std::string, std::uint64_t> failed_reads_;  // By node, when it began.
