@@ -150,6 +150,12 @@ def test_dovecot_follows_its_database_through_a_restore_a_switchover_and_a_promo
     guest.wait_for("! systemctl is-active tidemark-drill@db000.target")
     guest.wait_for("[[ ! -L /dev/tidemark/drill/db000.log ]]")
 
+    lab.tidemark("snapshot", "create", "good", site="west")
+    host.deliver("spam")
+    lab.tidemark("rollback", "db000", site="east", to="good", yes=True)
+    host.await_mail_on("east-0", export="db000.log@")
+    assert host.subjects() == ["first", "second"]
+
     # A process keeps one file system from being unmounted, which has a write in its cache.
     lab.wait_until_replicated()
     sitter = guest.run("cd /srv/db000/mail; seq 20000 >rules; sleep infinity &>/dev/null & echo $!")
@@ -165,7 +171,7 @@ def test_dovecot_follows_its_database_through_a_restore_a_switchover_and_a_promo
     assert host.subjects() == ["first", "second", "third"]
     kernel_log = guest.run("dmesg")
     assert not re.search(KERNEL_ERRORS, kernel_log)
-    assert kernel_log.count("recovery complete") == 1  # The drill's: the others were unmounted.
+    assert kernel_log.count("recovery complete") == 2  # The drill's and the rollback's.
 
     # The old source is alive, so its devices give errors and its Dovecot stops.
     lab.wait_until_replicated("east")

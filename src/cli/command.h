@@ -35,6 +35,7 @@ void add_node_command(CLI::App& app);
 void add_promote_command(CLI::App& app);
 void add_rejoin_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
+void add_rollback_command(CLI::App& app);
 void add_salvage_command(CLI::App& app);
 void add_snapshot_commands(CLI::App& app);
 void add_status_command(CLI::App& app);

@@ -47,6 +47,7 @@ int main(int argc, char** argv) try {
   add_salvage_command(app);
   add_rejoin_command(app);
   add_restore_command(app);
+  add_rollback_command(app);
   add_switchover_command(app);
   add_group_commands(app);
   add_limit_command(app);

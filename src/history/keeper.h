@@ -26,6 +26,7 @@ namespace tidemark::history {
 
 class Drill;
 class Keeper;
+class Measuring;
 class Past;
 class Scanner;
 class Sending;
@@ -95,7 +96,8 @@ class Keeper {
     std::optional<PastVolumes> volumes;  // Of its view, if the present layout does not tell them.
     Lsn head_at_pin{};
     std::shared_ptr<Snapshot> snapshot;
-    std::unique_ptr<Sending> sending;  // These three are of that.
+    std::unique_ptr<Sending> sending;  // These four are of that.
+    std::shared_ptr<Measuring> measuring;
     std::unique_ptr<Scanner> scanner;
     compare::Ask answerer;
   };
@@ -107,6 +109,7 @@ class Keeper {
   Status send_view(wire::CallerId id, const proto::Send& order, store::OnBad on_bad);
   Result<ship::VolumeSizes> sizes_of(
       const google::protobuf::Map<std::uint32_t, std::uint64_t>& asked) const;
+  Status measure(wire::CallerId id, const proto::Send& order);
   Status compare_view(wire::CallerId id, const proto::Compare& order);
   void start_drill(wire::CallerId id);
   Status keep_snapshot(wire::CallerId id, proto::NamedSnapshot about);

@@ -5,6 +5,7 @@
 #include "config/quantity.h"
 #include "history/disputed.h"
 #include "history/keeper.h"
+#include "history/measuring.h"
 #include "history/protocol.h"
 #include "history/scan.h"
 #include "history/sending.h"
@@ -70,6 +71,8 @@ Status Keeper::obey(wire::CallerId id, const proto::Request& request, Bytes body
   } else if (request.has_scan() || request.has_read() || request.has_send() ||
              request.has_compare()) {
     return use_view(id, request, {});
+  } else if (request.has_measure()) {
+    return measure(id, request.measure());
   } else if (request.has_stop_drill()) {
     if (drill_ && drill_->written_bytes() > request.stop_drill()) {
       return fail("{} were written to its drill", config::format_size(drill_->written_bytes()));
@@ -224,7 +227,12 @@ Status Keeper::send_view(wire::CallerId id, const proto::Send& order, store::OnB
   TRY(sizes_of(order.sizes()));
   if (!config_.nodes.contains(order.node())) return fail("it knows no node {}", order.node());
   if (!caller.sending) {
-    caller.sending = std::make_unique<Sending>(env_, shard_, caller.snapshot, order, on_bad);
+    PastVolumes volumes;
+    auto twin = shelf_->view_of(order.twin(), true, volumes).value_or(nullptr);
+    for (const auto& [volume, size] : order.sizes()) {
+      if (twin && !twin->hold()->has(VolumeId{volume})) twin = nullptr;
+    }
+    caller.sending = std::make_unique<Sending>(env_, shard_, caller.snapshot, twin, order, on_bad);
   }
   caller.sending->ask(order, [this, id](Result<proto::Sent> sent) {
     if (!sent) return reply(id, std::unexpected(sent.error()));
@@ -232,6 +240,30 @@ Status Keeper::send_view(wire::CallerId id, const proto::Send& order, store::OnB
     *answer.mutable_sent() = std::move(*sent);
     send(id, std::move(answer));
   });
+  return {};
+}
+
+Status Keeper::measure(wire::CallerId id, const proto::Send& order) {
+  auto on_measured = [this, id](Result<proto::Sent> found) {
+    if (!found) return reply(id, std::unexpected(found.error()));
+    free_bytes_ = env_.disk.free_bytes(folder_).value_or(UINT64_MAX);
+    proto::Reply answer;
+    *answer.mutable_sent() = std::move(*found);
+    answer.mutable_sent()->set_spare_bytes(room_for_snapshots());
+    send(id, std::move(answer));
+  };
+  const auto sizes = sizes_of(order.sizes());
+  TRY(sizes);
+  if (sizes->empty()) {
+    on_measured({});
+    return {};
+  }
+  Caller& caller = callers_.at(id);
+  if (!caller.snapshot) return fail("it has no view for this command");
+  if (!caller.measuring) {
+    caller.measuring = std::make_shared<Measuring>(env_.loop, store_, caller.snapshot, *sizes);
+  }
+  caller.measuring->ask(on_measured);
   return {};
 }
 
@@ -297,6 +329,7 @@ Status Keeper::pin(wire::CallerId id, const proto::Pin& pin, bool is_pledge) {
   caller.answerer = {};
   caller.scanner.reset();
   caller.sending.reset();
+  caller.measuring.reset();
   caller.snapshot.reset();
   caller.volumes.reset();
   caller.pin = pin;

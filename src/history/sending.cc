@@ -5,10 +5,16 @@ namespace {
 
 constexpr Nanos kReportInterval = 250ms;
 
-ship::TransferSender::Order order_of(const std::string& shard, const proto::Send& order) {
+ship::TransferSender::Order order_of(const std::string& shard, const proto::Send& order,
+                                     const std::shared_ptr<Snapshot>& twin) {
   ship::VolumeSizes volumes;
   for (const auto& [id, size] : order.sizes()) volumes[VolumeId{id}] = size;
-  return {shard, order.node(), order.ticket(), std::move(volumes), order.skips_marks()};
+  return {shard,
+          order.node(),
+          order.ticket(),
+          std::move(volumes),
+          order.skips_marks(),
+          twin ? std::optional(original_of(twin, store::OnBad::kMark).compared()) : std::nullopt};
 }
 
 }  // namespace
@@ -38,12 +44,14 @@ ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnB
 }
 
 Sending::Sending(env::Env env, const std::string& shard, const std::shared_ptr<Snapshot>& snapshot,
-                 const proto::Send& order, store::OnBad on_bad)
+                 const std::shared_ptr<Snapshot>& twin, const proto::Send& order,
+                 store::OnBad on_bad)
     : timer_(env.loop.timer([this] { answer(); })),
-      sender_(env, original_of(snapshot, on_bad), order_of(shard, order), [this](Status outcome) {
-        outcome_ = std::move(outcome);
-        timer_->set(0ns);
-      }) {}
+      sender_(env, original_of(snapshot, on_bad), order_of(shard, order, twin),
+              [this](Status outcome) {
+                outcome_ = std::move(outcome);
+                timer_->set(0ns);
+              }) {}
 
 void Sending::ask(const proto::Send& order, Callback<Result<proto::Sent>> done) {
   sender_.set_rate(order.rate());

@@ -359,6 +359,7 @@ bool Shard::is_withheld(const std::string& name) const {
 }
 
 Result<std::shared_ptr<nbd::Export>> Shard::open(const std::string& name, bool takes_stale) {
+  TRY(restore_.check_not_halted(name));
   return role().open(name, takes_stale);
 }
 
@@ -501,7 +502,8 @@ restore::Service::Events Shard::restore_events() {
               [this](const std::vector<std::string>& names, Callback<> done) {
                 as<Serving>()->volumes().commit_carry_back(names, std::move(done));
               },
-          .keeper = [this] { return disk.keep_for_carry_back(); }};
+          .keeper = [this] { return disk.keep_for_carry_back(); },
+          .rolling_back = [this]() -> auto& { return *disk.state().mutable_rolling_back(); }};
 }
 
 Standing Shard::standing() const {

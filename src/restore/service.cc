@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/join.h"
+#include "base/rules.h"
 #include "history/layer.h"
 #include "restore/carry_check.h"
 #include "wire/record.h"
@@ -50,17 +51,34 @@ std::vector<std::string> Service::held_names() const {
 }
 
 void Service::add_problem(std::string& problem) const {
-  const std::vector<std::string> names = held_names();
-  if (names.empty()) return;
-  problem += fmt::format("{}refuses the clients of {}, {}", problem.empty() ? "" : "; ",
-                         fmt::join(names, ", "),
-                         command_ ? "while a restore runs"
-                                  : "as a restore was interrupted: run `tidemark restore` again");
+  std::map<std::string, std::vector<std::string>> by_reason;
+  for (const std::string& name : held_names()) {
+    const auto to = events_.rolling_back().find(name);
+    const std::string reason =
+        to == events_.rolling_back().end()
+            ? (command_ ? "while a restore runs"
+                        : "as a restore was interrupted: run `tidemark restore` again")
+        : command_
+            ? "while a rollback runs"
+            : fmt::format("as a rollback was interrupted: run `tidemark rollback --to {}` again",
+                          to->second);
+    by_reason[reason].push_back(name);
+  }
+  for (const auto& [reason, names] : by_reason) {
+    problem += fmt::format("{}refuses the clients of {}, {}", problem.empty() ? "" : "; ",
+                           fmt::join(names, ", "), reason);
+  }
+}
+
+Status Service::check_not_halted(const std::string& volume) const {
+  if (!halted_.contains(volume_id(volume))) return {};
+  return std::unexpected(Error{fmt::format("volume {} is being rolled back", volume), EAGAIN});
 }
 
 void Service::end_session() {
   session_.renew();
   command_.reset();
+  halted_.clear();
   exports_.clear();
   receiver_.reset();
   waiting_.close();
@@ -76,6 +94,7 @@ Status Service::obey(Asker asker, const proto::Request& request) {
   if (!callers_.peer(asker.caller).is_operator) {
     return fail("only an operator's certificate may restore");
   }
+  if (request.has_halt()) return halt(asker, request.halt());
   if (request.has_begin()) return begin(asker, request.begin());
   if (request.has_abandon()) return abandon(asker, request.abandon());
   if (request.has_carry()) return carry(asker, request.carry());
@@ -85,14 +104,35 @@ Status Service::obey(Asker asker, const proto::Request& request) {
 }
 
 Status Service::check_may_begin(std::uint64_t epoch, Standing::Phase phase) {
-  if (command_) return fail("another restore is running");
+  if (command_) return fail("{} is running", halted_.empty() ? "another restore" : "a rollback");
   const Standing standing = events_.standing();
   if (standing.epoch() != epoch || standing.phase() != phase) return changed();
   return {};
 }
 
+Status Service::halt(Asker asker, const proto::Halt& order) {
+  TRY(check_may_begin(order.epoch(), Standing::SERVING));
+  Volumes volumes;
+  for (const std::string& name : order.volumes()) {
+    if (std::ranges::count(shard_.volumes, name, &config::Volume::name) == 0) return changed();
+    volumes.insert(volume_id(name));
+  }
+  if (volumes.empty()) return fail("no volume was named");
+  command_ = asker.caller;
+  halted_ = volumes;
+  for (const VolumeId volume : volumes) events_.take(volume);
+  reply(asker, {});
+  return {};
+}
+
 Status Service::begin(Asker asker, const proto::Begin& order) {
-  TRY(check_may_begin(order.epoch(), order.is_lost() ? Standing::LOST : Standing::SERVING));
+  const bool rolls_back = !order.rolls_back_to().empty();
+  if (!rolls_back) {
+    TRY(check_may_begin(order.epoch(), order.is_lost() ? Standing::LOST : Standing::SERVING));
+  } else if (asker.caller != command_ || receiver_ || order.is_lost() || order.is_carry_back() ||
+             events_.standing().phase() != Standing::SERVING) {
+    return changed();
+  }
   Volumes volumes;
   for (const config::Volume& volume : shard_.volumes) {
     if (std::ranges::count(order.volumes(), volume.name) > 0)
@@ -106,19 +146,23 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
       (order.is_lost() && volumes.size() != shard_.volumes.size())) {
     return fail("it has other volumes: give the command and the nodes the same config");
   }
+  if (rolls_back && volumes != halted_) return changed();
   const Standing standing = events_.standing();
   for (const std::string& name : order.volumes()) {
     if (!order.is_carry_back() || std::ranges::count(standing.unattached(), name) > 0) continue;
     return fail("volume {} has been attached meanwhile, and stays as it is: run this again", name);
   }
-  env_.log.warn("{}: {} restores {} of its volumes from the standby", shard_.name,
-                callers_.peer(asker.caller).name, volumes.size());
+  env_.log.warn("{}: {} restores {} of its volumes from {}", shard_.name,
+                callers_.peer(asker.caller).name, volumes.size(),
+                rolls_back ? "snapshot " + order.rolls_back_to() : "the standby");
   command_ = asker.caller;
   is_lost_ = order.is_lost();
   is_carrying_ = order.is_carry_back();
   for (const std::string& name : order.volumes()) {
     if (!holds(volume_id(name))) events_.committed().erase(name);
     if (events_.committed().contains(name)) events_.committed()[name] = false;
+    events_.rolling_back().erase(name);
+    if (rolls_back) events_.rolling_back()[name] = order.rolls_back_to();
   }
   auto take = session_.guard([this, asker, volumes, order](const Status& prepared) {
     if (!prepared) return reply(asker, prepared);
@@ -130,6 +174,7 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
         if (ready) receive(order);
         reply(asker, ready);
       };
+      if (!order.rolls_back_to().empty()) return touch(asker, order);
       is_carrying_ ? waiting_.open(sizes(), on_ready) : on_ready({});
     };
     // A lost shard serves nobody anyway, and may revive after its command has gone.
@@ -138,6 +183,26 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
   });
   is_lost_ ? events_.prepare(take) : take(Status{});
   return {};
+}
+
+// Writes a block as it is. Until its journal has moved, cuts hold this shard's volumes whole and
+// old, perhaps beside others of their database that are whole and rolled back.
+void Service::touch(Asker asker, const proto::Begin& order) {
+  const auto& [id, volume] = *exports_.begin();
+  const Extent block{id, 0, std::min(store::kBlockBytes, volume->size())};
+  auto put_back = [this, asker, order, block](const Result<Bytes>& content) {
+    if (!content) return reply(asker, std::unexpected(content.error()));
+    proto::Reply message;
+    message.set_has_bad_blocks(store::find_mark(block.volume, 0, *content) ||
+                               events_.store().blocks().counts().bad != 0);
+    auto on_written = session_.guard([this, asker, order, message](const Status& written) {
+      if (written) receive(order);
+      reply(asker, written, message);
+    });
+    rule_holds("no-cut-has-half-a-rollback") ? write(block, *content, on_written)
+                                             : on_written(Status{});
+  };
+  events_.store().read(block, session_.guard(put_back), store::OnBad::kMark);
 }
 
 ship::VolumeSizes Service::sizes() const {
@@ -268,7 +333,6 @@ void Service::check(Asker asker, const ship::VolumeSizes& volumes) {
   auto answer = session_.guard([this, asker, check](const Status& checked) {
     proto::Reply message;
     check->describe(shard_, message);
-    if (const auto free = env_.disk.free_bytes(folder_)) message.set_free_bytes(*free);
     reply(asker, checked, std::move(message));
   });
   auto take = [this, check](const Extent& extent, ByteView data, Callback<Status> done) {
@@ -309,7 +373,9 @@ void Service::install(const ship::VolumeSizes& volumes, bool takes_a_mix, Callba
 
 void Service::release(const Volumes& volumes, bool withholds, Callback<> done) {
   for (const config::Volume& volume : shard_.volumes) {
-    if (volumes.contains(volume_id(volume.name))) events_.committed().erase(volume.name);
+    if (!volumes.contains(volume_id(volume.name))) continue;
+    events_.committed().erase(volume.name);
+    events_.rolling_back().erase(volume.name);
   }
   events_.release(volumes, withholds,
                   session_.guard([this, volumes, done = std::move(done)]() mutable {
@@ -321,13 +387,19 @@ void Service::reply(Asker asker, const Status& outcome, proto::Reply message) {
   message.set_id(asker.request);
   if (!outcome) message.set_refusal(outcome.error().message);
   *message.mutable_standing() = events_.standing();
-  if (message.standing().phase() == Standing::SERVING) {
+  const bool serves = message.standing().phase() == Standing::SERVING;
+  if (serves || !halted_.empty())
+    message.set_journal_end(std::to_underlying(events_.store().head()));
+  if (serves) {
     Standing& standing = *message.mutable_standing();
     standing.set_knows_carry(true);
+    if (const auto free = env_.disk.free_bytes(folder_)) message.set_free_bytes(*free);
     for (const std::string& name : held_names()) {
       standing.add_half_restored(name);
       const auto mark = events_.committed().find(name);
       if (mark != events_.committed().end()) standing.mutable_committed()->insert(*mark);
+      const auto to = events_.rolling_back().find(name);
+      if (to != events_.rolling_back().end()) standing.mutable_rolling_back()->insert(*to);
     }
     for (const auto& [name, is_whole] : events_.committed()) {
       if (!holds(volume_id(name))) standing.add_rebuilt(name);

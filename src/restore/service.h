@@ -40,11 +40,14 @@ class Service {
     Callback<const std::vector<std::string>&, Callback<>> commit;
     // What it gives sets the present content of extents aside.
     std::function<Callback<std::vector<Extent>, Callback<Status>>()> keeper;
+    // Stored as `committed` is. As in Standing, but it may have volumes that are no longer held.
+    std::function<google::protobuf::Map<std::string, std::string>&()> rolling_back;
   };
 
   Service(env::Env env, const config::Shard& shard, const std::string& folder, Events events);
 
   bool holds(VolumeId volume) const { return events_.held().contains(volume); }
+  Status check_not_halted(const std::string& volume) const;
   // Appends a sentence for the status, if it holds any volume.
   void add_problem(std::string& problem) const;
   // The shard has left its role. Hangs up on the command.
@@ -57,7 +60,9 @@ class Service {
   };
 
   Status obey(Asker asker, const proto::Request& request);
+  Status halt(Asker asker, const proto::Halt& order);
   Status begin(Asker asker, const proto::Begin& order);
+  void touch(Asker asker, const proto::Begin& order);
   void receive(const proto::Begin& order);
   Status finish(Asker asker, const proto::Finish& order);
   Status abandon(Asker asker, const proto::Abandon& order);
@@ -78,6 +83,7 @@ class Service {
   std::string folder_;
   Events events_;
   std::optional<wire::CallerId> command_;
+  Volumes halted_;  // By that command, for as long as it lasts.
   bool is_lost_ = false;
   bool is_carrying_ = false;
   WaitingRoom waiting_;

@@ -9,12 +9,14 @@
 namespace tidemark::restore {
 namespace {
 
-config::Config config_of(config::Mirrors mirrors, std::uint64_t data_bytes) {
+config::Config config_of(config::Mirrors mirrors, std::uint64_t data_bytes,
+                         const std::function<void(config::Config&)>& edit) {
   config::Config config = simulator::config_of(
       {.east_nodes = 4, .west_nodes = 2, .shards = 4, .data_bytes = data_bytes});
   config.mirrors = mirrors;
   config.shards.at("s1").volumes.at(0).database = "split";
   config.shards.at("s2").volumes.at(1).database = "split";
+  if (edit) edit(config);
   return config;
 }
 
@@ -29,8 +31,9 @@ proto::Request begin_of_s1() {
   return request;
 }
 
-Rig::Rig(std::uint64_t seed, config::Mirrors mirrors, std::uint64_t data_bytes)
-    : cluster_(seed, config_of(mirrors, data_bytes)) {}
+Rig::Rig(std::uint64_t seed, config::Mirrors mirrors, std::uint64_t data_bytes,
+         const std::function<void(config::Config&)>& edit)
+    : cluster_(seed, config_of(mirrors, data_bytes, edit)) {}
 
 void Rig::run_for(Nanos time) {
   cluster_.world().run_until([] { return false; }, time);

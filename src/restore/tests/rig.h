@@ -29,7 +29,8 @@ inline proto::Request let_send(proto::Request begin, const std::string& sender) 
 
 class Rig {
  public:
-  explicit Rig(std::uint64_t seed, config::Mirrors mirrors, std::uint64_t data_bytes = 448 * kKiB);
+  explicit Rig(std::uint64_t seed, config::Mirrors mirrors, std::uint64_t data_bytes = 448 * kKiB,
+               const std::function<void(config::Config&)>& edit = {});
 
   simulator::Cluster& cluster() { return cluster_; }
   simulator::Hosts& hosts() { return cluster_.hosts(); }

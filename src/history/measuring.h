@@ -1,0 +1,29 @@
+// Counts where a view differs from the volumes as they are now, for as long as the command keeps
+// asking after it. That reads all of the view's old content, so it fails if any is damaged.
+// Loop thread only. Destroying it cancels it.
+#pragma once
+
+#include "compare/comparer.h"
+#include "history/snapshot.h"
+
+namespace tidemark::history {
+
+class Measuring {
+ public:
+  Measuring(env::Loop& loop, store::Store& store, const std::shared_ptr<Snapshot>& snapshot,
+            const compare::VolumeSizes& volumes);
+
+  // `done` runs within a moment, and at once when it ends.
+  void ask(Callback<Result<proto::Sent>> done);
+
+ private:
+  void step();
+  bool has_ended() const { return !found_ || found_->is_done(); }
+
+  Result<proto::Sent> found_;
+  Callback<Result<proto::Sent>> asker_;
+  std::unique_ptr<env::Timer> timer_;
+  compare::Comparer comparer_;
+};
+
+}  // namespace tidemark::history

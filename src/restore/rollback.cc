@@ -1,0 +1,252 @@
+#include "restore/rollback.h"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "base/join.h"
+#include "base/rules.h"
+#include "mirror/custody.h"
+
+namespace tidemark::restore {
+namespace {
+
+using history::SnapshotStatus;
+
+constexpr Nanos kPollInterval = 50ms;
+constexpr Nanos kAnswerPatience = 2s;
+constexpr Nanos kPatience = 30s;  // Without progress.
+
+class Rollback {
+ public:
+  Rollback(admin::Desk& desk, const RollbackOrder& order, const RollbackPlan& plan, Meter& meter)
+      : desk_(desk),
+        plan_(plan),
+        standby_(desk.config().other_site(order.site)),
+        needs_standby_(plan.withheld != order.databases) {
+    for (const RollbackPart& part : plan.parts) parts_.emplace_back(desk.env(), part, meter);
+  }
+
+  // Changes no volume.
+  Status prepare(const RollbackEvents& events) {
+    std::set<std::string> nodes;
+    for (Part& part : parts_) {
+      nodes.insert(part.plan.node);
+      TRY(history::check_all(pin(part.pull.lines(), plan_.target)));
+      TRY(pledge(part, plan_.target));
+    }
+    TRY(await_commit());  // No engine should stand still for a backlog.
+    TRY(events.stop_engines(nodes));
+    TRY(order_all([&](const Part& part, proto::Request& request) {
+      request.mutable_halt()->set_epoch(plan_.epoch);
+      for (const auto& volume : part.plan.volumes) request.mutable_halt()->add_volumes(volume.name);
+    }));
+    return plan_.whole.empty() ? Status{} : keep_the_present();
+  }
+
+  Status rewrite() {
+    TRY(order_all([&](const Part& part, proto::Request& request) {
+      proto::Begin& begin = *request.mutable_begin();
+      begin.set_epoch(plan_.epoch);
+      begin.set_rolls_back_to(plan_.target.about.name());
+      part.pull.announce_in(begin);
+      for (const config::Volume& volume : part.plan.volumes) {
+        begin.add_volumes(volume.name);
+        (*begin.mutable_sizes())[volume.name] = volume.size;
+      }
+    }));
+    // A stand-in would ship the writes, but not the news that they are a rollback's.
+    if (rule_holds("no-cut-has-half-a-rollback")) TRY(await_commit(/*is_whole=*/false));
+    for (const Part& part : parts_) TRY(await_bar_to_handover(part.plan.shard));
+    TRY(for_each([](Part& part, const auto& done) { part.pull.run(done); }));
+    return order_all([](const Part& part, proto::Request& request) {
+      auto& sizes = *request.mutable_finish()->mutable_sizes();
+      for (const config::Volume& volume : part.plan.volumes) sizes[volume.name] = volume.size;
+    });
+  }
+
+  // Until the standby's image has all that each source had at its last reply.
+  Status await_commit(std::optional<bool> is_whole = {}) {
+    if (!needs_standby_) return {};
+    for (const Part& part : parts_) TRY(await_commit_of(part, is_whole));
+    return {};
+  }
+
+ private:
+  struct Part {
+    Part(env::Env env, const RollbackPart& planned, Meter& meter)
+        : plan(planned),
+          source(env, plan.shard, plan.node),
+          pull(env, source, plan.copy, plan.volumes, meter) {}
+
+    const RollbackPart& plan;
+    SourceLine source;
+    Pull pull;
+    std::uint64_t journal_end = plan.journal_end;
+  };
+
+  template <typename Act>
+  Status for_each(Act act) {
+    return desk_.await<Status>([&](auto done) {
+      const auto one_done = join(parts_.size(), done);
+      for (Part& part : parts_) act(part, one_done);
+    });
+  }
+
+  Status order_all(const std::function<void(const Part&, proto::Request&)>& fill) {
+    return for_each([&](Part& part, const auto& done) {
+      proto::Request request;
+      fill(part, request);
+      part.source.ask(request, {}, [&part, done](const Result<proto::Reply>& reply) {
+        if (reply) part.journal_end = std::max(part.journal_end, reply->journal_end());
+        if (reply && reply->has_bad_blocks()) part.pull.set_twin(0);
+        done(reply);
+      });
+    });
+  }
+
+  history::Answers ask(const history::Lines& lines, const history::proto::Request& request,
+                       Nanos patience) {
+    return desk_.await<history::Answers>(
+        [&](auto done) { history::ask_all(lines, request, patience, done); });
+  }
+
+  history::Answers pin(const history::Lines& lines, const SnapshotStatus& snapshot) {
+    history::proto::Request request;
+    request.mutable_pin()->set_snapshot(snapshot.about.id());
+    request.set_is_pledge(true);
+    return ask(lines, request, kPatience);
+  }
+
+  // One copy is enough. Gives the point as that has it.
+  Result<history::proto::Point> pledge(const Part& part, const SnapshotStatus& snapshot) {
+    history::Lines lines;
+    for (const std::string& node : snapshot.nodes_of.at(part.plan.shard)) {
+      lines.push_back(&pledges_.emplace_back(desk_.env(), part.plan.shard, node));
+    }
+    const history::Answers answers = pin(lines, snapshot);
+    for (const auto& answer : answers) {
+      if (answer) return answer->reply.pinned();
+    }
+    return std::unexpected(answers.front().error());
+  }
+
+  Status keep_the_present() {
+    TRY(await_commit());
+    const std::string& name = plan_.undo.at(*plan_.whole.begin());
+    history::SiteSnapshots snapshots(desk_.env(), desk_.config(), standby_);
+    const auto undo = desk_.await<Result<SnapshotStatus>>([&](auto done) {
+      snapshots.create({name, plan_.whole, std::nullopt, kRollbackSnapshotLife}, done);
+    });
+    TRY(undo);
+    for (Part& part : parts_) {
+      auto volumes = part.plan.volumes | std::views::filter([&](const config::Volume& volume) {
+                       return plan_.whole.contains(volume.database);
+                     });
+      if (volumes.empty()) continue;
+      for (const config::Volume& volume : volumes) {
+        if (!undo->sizes.contains(volume.name)) return fail("{} lacks {}", name, volume.name);
+      }
+      const auto point = pledge(part, *undo);
+      TRY(point);
+      if (point->epoch() != plan_.epoch || point->source_lsn() < part.journal_end) {
+        return fail("{} lacks the last writes of {}, so it would be no way back", name,
+                    part.plan.shard);
+      }
+      if (std::ranges::distance(volumes) == std::ssize(part.plan.volumes)) {
+        part.pull.set_twin(undo->about.id());
+      }
+    }
+    return {};
+  }
+
+  Status await_commit_of(const Part& part, std::optional<bool> is_whole) {
+    const config::Config& config = desk_.config();
+    std::deque<history::Line> copies;
+    history::Lines lines;
+    for (const std::string& node : config.copies_of(config.shards.at(part.plan.shard), standby_)) {
+      lines.push_back(&copies.emplace_back(desk_.env(), part.plan.shard, node));
+    }
+    auto has_it = [&](const history::proto::State& state) {
+      auto is_as_wanted = [&](const config::Volume& volume) {
+        return !is_whole || plan_.withheld.contains(volume.database) ||
+               state.whole_sizes().contains(volume.name) == *is_whole;
+      };
+      return state.image_source().lsn() >= part.journal_end &&
+             std::ranges::all_of(part.plan.volumes, is_as_wanted);
+    };
+    std::uint64_t reached = 0;
+    for (Nanos deadline = desk_.now() + kPatience; desk_.now() < deadline;
+         desk_.sleep(kPollInterval)) {
+      std::vector<history::proto::State> states;
+      for (const auto& answer : ask(lines, {}, kAnswerPatience)) {
+        if (!answer) continue;
+        const history::proto::State& state = answer->reply.state();
+        if (!state.is_in_step() || state.epoch() != plan_.epoch) continue;
+        const std::uint64_t lsn = std::min(state.image_source().lsn(), part.journal_end);
+        if (lsn > reached) std::tie(reached, deadline) = std::pair(lsn, desk_.now() + kPatience);
+        states.push_back(state);
+      }
+      if (!states.empty() && std::ranges::all_of(states, has_it)) return {};
+    }
+    return fail("site {} does not commit the last writes of {}: see `tidemark status`", standby_,
+                part.plan.shard);
+  }
+
+  // A local copy that has missed the hold could get the writes from a mirror, and serve them.
+  Status await_bar_to_handover(const std::string& shard) {
+    if (desk_.config().source_copies < 2 || !rule_holds("hand-over-no-half-rollback")) return {};
+    for (const Nanos deadline = desk_.now() + kPatience; desk_.now() < deadline;
+         desk_.sleep(kPollInterval)) {
+      const auto key = mirror::parse_key(shard, desk_.await<Result<env::Entry>>([&](auto done) {
+        desk_.env().etcd.get(mirror::key_of(shard), done);
+      }));
+      if (key && (!key->custody.has_bequest() || !key->custody.bequest().bar().empty())) return {};
+    }
+    return fail("the source's etcd has not recorded that {} must stay where it is", shard);
+  }
+
+  admin::Desk& desk_;
+  const RollbackPlan& plan_;
+  std::string standby_;
+  bool needs_standby_;  // No promotion serves what is withheld.
+  std::deque<Part> parts_;
+  std::deque<history::Line> pledges_;
+};
+
+}  // namespace
+
+Status roll_back(admin::Desk& desk, const RollbackOrder& order, const RollbackEvents& events,
+                 Meter& meter) {
+  RollbackPlan plan;
+  std::optional<Rollback> rollback;
+  Status ready = plan_rollback(desk, order, plan);
+  if (ready) ready = events.confirm(plan);
+  if (ready) ready = rollback.emplace(desk, order, plan, meter).prepare(events);
+  const history::proto::NamedSnapshot& target = plan.target.about;
+  if (!ready) {
+    rollback.reset();
+    if (plan.has_made_target) try_to_delete(desk, plan.target_site, target.name());
+    return fail("nothing was changed: {}", ready.error().message);
+  }
+  if (const Status rewritten = rollback->rewrite(); !rewritten) {
+    return fail(
+        "{}. The volumes may refuse their clients until you run `tidemark rollback {} --to {}` "
+        "again",
+        rewritten.error().message, fmt::join(order.databases, " "), target.name());
+  }
+  events.start_engines();
+  if (const Status committed = rollback->await_commit(/*is_whole=*/true); !committed) {
+    desk.say(
+        fmt::format("The rollback is done, but a promotion would withhold its databases, as {}",
+                    committed.error().message));
+  }
+  rollback.reset();
+  auto is_done = [&](const std::string& database) { return order.databases.contains(database); };
+  if (is_made_for_a_point(target.name()) && std::ranges::all_of(target.databases(), is_done)) {
+    try_to_delete(desk, plan.target_site, target.name());
+  }
+  return {};
+}
+
+}  // namespace tidemark::restore

@@ -1,0 +1,48 @@
+// What a rollback will do, as both sites tell it. Every call waits at the desk.
+#pragma once
+
+#include "admin/desk.h"
+#include "history/site_snapshots.h"
+
+namespace tidemark::restore {
+
+inline constexpr Nanos kRollbackSnapshotLife = 7 * 24h;
+
+struct RollbackOrder {
+  std::string site;  // The source.
+  std::set<std::string> databases;
+  std::variant<std::string, history::PointName> to;  // A snapshot, or a point of the history.
+};
+
+struct RollbackPart {
+  std::string shard;
+  std::string node;                     // That serves it.
+  std::vector<config::Volume> volumes;  // With their sizes in the snapshot.
+  std::uint64_t journal_end = 0;
+  std::uint64_t free_bytes = 0;
+  std::string copy;  // That has read all that differs, and will send it.
+  std::uint64_t differing_bytes = 0;
+  std::uint64_t hole_bytes = 0;  // Of those, where the volumes now have zeroes.
+};
+
+struct RollbackPlan {
+  std::uint64_t epoch = 0;
+  std::vector<RollbackPart> parts;
+  std::string target_site;
+  history::SnapshotStatus target;
+  bool has_made_target = false;
+  // Databases that are not whole now, so that no snapshot can be taken of them.
+  std::map<std::string, std::string> interrupted;  // With the snapshot that they were going to.
+  std::set<std::string> withheld;
+  std::set<std::string> whole;              // The rest.
+  std::map<std::string, std::string> undo;  // The snapshot for each database that has one.
+};
+
+// For a point of the history it makes a snapshot, so that the point cannot be evicted. That is left
+// to the caller, even if this fails.
+Status plan_rollback(admin::Desk& desk, const RollbackOrder& order, RollbackPlan& plan);
+bool is_made_for_a_point(const std::string& snapshot);
+// One that a rollback has made, which otherwise ends by its age.
+void try_to_delete(admin::Desk& desk, const std::string& site, const std::string& snapshot);
+
+}  // namespace tidemark::restore

@@ -1,0 +1,306 @@
+#include "restore/rollback.h"
+
+#include <gmock/gmock.h>
+
+#include "history/protocol.h"
+#include "history/site_drill.h"
+#include "restore/tests/rig.h"
+#include "simulator/errand.h"
+
+namespace tidemark::restore {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::array kVolumes{"s1.log", "s2.data"};  // Of database "split".
+
+// Database "split" has a snapshot "good", and has been damaged since.
+class Damaged : public Rig {
+ public:
+  explicit Damaged(std::uint64_t seed, std::uint64_t data_bytes = 448 * kKiB,
+                   const std::function<void(config::Config&)>& edit = {})
+      : Rig(seed, config::Mirrors::kAuto, data_bytes, edit) {}
+
+  Status prepare() {
+    TRY(cluster().start());
+    run_for(500ms);
+    TRY(cluster().catch_up());
+    stop_clients();
+    good = read("east").value();
+    admin::Desk desk = cluster().desk();
+    history::SiteSnapshots snapshots(desk.env(), cluster().config(), "west");
+    TRY(desk.await<Result<history::SnapshotStatus>>(
+        [&](auto done) { snapshots.create({.name = "good"}, done); }));
+    for (const char* volume : kVolumes) TRY(write(volume, 8 * kKiB, 48 * kKiB));
+    TRY(write("s2.data", 200 * kKiB, 200 * kKiB));
+    damaged = read("east").value();
+    return {};
+  }
+
+  Status write(const std::string& volume, std::uint64_t offset, std::uint64_t length) {
+    const auto opened = open(volume);
+    TRY(opened);
+    const Bytes data = simulator::fresh_bytes(random(), length);
+    return cluster().desk().await<Status>(
+        [&](auto done) { (*opened)->write(offset, data, false, done); });
+  }
+
+  // Fails unless the site serves all of the database.
+  Result<Contents> read(const std::string& site) {
+    std::map<std::string, std::shared_ptr<nbd::Export>> exports;
+    for (const char* volume : kVolumes) {
+      for (const std::string& name : cluster().config().nodes_of(site)) {
+        if (hosts().node(name) == nullptr) continue;
+        if (const auto opened = hosts().node(name)->open(volume)) exports[volume] = *opened;
+      }
+      if (!exports.contains(volume)) return fail("{} is not served", volume);
+    }
+    Contents contents;
+    for (const auto& [name, volume] : exports) {
+      const auto data = cluster().desk().await<Result<Bytes>>(
+          [&](auto done) { volume->read(0, volume->size(), done); });
+      TRY(data);
+      contents[name] = *data;
+    }
+    return contents;
+  }
+
+  Status run(admin::Desk& desk, const std::string& to) {
+    auto confirm = [this](const RollbackPlan& shown) {
+      last_plan = shown;
+      return Status{};
+    };
+    meter = {.rate = rate};
+    return roll_back(desk, {cluster().source(), {"split"}, to},
+                     {confirm, [this](const auto&) { return stop_engines(); }, [] {}}, meter);
+  }
+  Status run(const std::string& to) {
+    admin::Desk desk = cluster().desk();
+    return run(desk, to);
+  }
+  std::unique_ptr<simulator::Errand> begin_for(Nanos time) {
+    return std::make_unique<simulator::Errand>(cluster().world(), [=, this](auto& errand) {
+      std::ignore = errand.interrupt_after(time, [&] {
+        admin::Desk desk(
+            cluster().console("east").env(), cluster().config(),
+            [&](const auto& begin) { errand.await(begin); }, [](const std::string&) {});
+        return run(desk, "good");
+      });
+    });
+  }
+  fake::Random& random() { return cluster().world().random(); }
+
+  Contents good;
+  Contents damaged;
+  RollbackPlan last_plan;
+  Meter meter;
+  std::uint64_t rate = 0;
+  std::function<Status()> stop_engines = [] { return Status{}; };
+};
+
+TEST(Rollback, MovesWhatDiffersAndLeavesTheOtherDatabases) {
+  Damaged rig(1, 16 * kMiB);
+  ASSERT_OK(rig.prepare());
+  for (std::uint64_t at = 0; at < 16 * kMiB; at += 256 * kKiB) {
+    ASSERT_OK(rig.write("s2.data", at, 128 * kKiB));
+  }
+  ASSERT_OK(rig.write("s1.data", 0, 4 * kKiB));
+  ASSERT_OK(rig.await_equal_sites());
+  Contents expected = rig.good;
+  expected.merge(rig.served().value());
+  fake::Network& network = rig.cluster().network();
+  const auto eastwards = network.bytes_sent("west", "east");
+  const auto westwards = network.bytes_sent("east", "west");
+
+  ASSERT_OK(rig.run("good"));
+  const std::uint64_t differing =
+      rig.last_plan.parts.at(0).differing_bytes + rig.last_plan.parts.at(1).differing_bytes;
+  EXPECT_NEAR(differing, 8 * kMiB, 256 * kKiB);
+  EXPECT_LE(network.bytes_sent("west", "east") - eastwards, differing * 6 / 5);
+  EXPECT_LE(network.bytes_sent("east", "west") - westwards, differing * 6 / 5);
+  EXPECT_TRUE(rig.served().value() == expected);
+  EXPECT_OK(rig.await_equal_sites());
+}
+
+TEST(Rollback, ItsUndoHasTheLastWriteAndOldConnectionsEnd) {
+  Damaged rig(2);
+  ASSERT_OK(rig.prepare());
+  const auto old = rig.open("s1.log").value();
+  const auto other = rig.open("s1.data").value();
+  rig.stop_engines = [&]() -> Status {
+    TRY(rig.write("s1.log", 0, 4 * kKiB));
+    rig.damaged = rig.read("east").value();
+    return {};
+  };
+  ASSERT_OK(rig.run("good"));
+  auto flush = [&](nbd::Export& volume) {
+    return rig.cluster().desk().await<Status>([&](auto done) { volume.flush(done); });
+  };
+  EXPECT_FALSE(flush(*old));
+  EXPECT_OK(flush(*other));
+  rig.stop_engines = [] { return Status{}; };
+  ASSERT_OK(rig.run(std::string(rig.last_plan.undo.at("split"))));
+  EXPECT_TRUE(rig.read("east").value() == rig.damaged);
+}
+
+TEST(Rollback, ChangesNothingIfTheLastWritesCannotBeKept) {
+  Damaged rig(3);
+  ASSERT_OK(rig.prepare());
+  rig.stop_engines = [&]() -> Status {
+    rig.cluster().network().partition("east", "west");
+    TRY(rig.write("s1.log", 0, 4 * kKiB));
+    rig.damaged = rig.read("east").value();
+    return {};
+  };
+  EXPECT_THAT(rig.run("good").error().message,
+              HasSubstr("nothing was changed: site west does not"));
+  rig.run_for(100ms);
+  EXPECT_TRUE(rig.read("east").value() == rig.damaged);
+}
+
+TEST(Rollback, NoPointHasOneVolumeRolledBackBeforeTheOtherHasBegun) {
+  Damaged rig(4, 448 * kKiB, [](config::Config& config) {
+    config.history.window = 100s;
+    config.history.interval = 200ms;
+  });
+  ASSERT_OK(rig.prepare());
+  rig.stop_engines = [&] {
+    rig.cluster().network().own_route("east-2").delay = {600ms, 601ms};
+    return Status{};
+  };
+  ASSERT_OK(rig.run("good"));
+  rig.run_for(1s);
+
+  admin::Desk desk = rig.cluster().desk();
+  history::SiteDrill drill(desk.env(), desk.config(), "west");
+  std::set<Contents> shown;
+  for (const auto status =
+           desk.await<history::DrillStatus>([&](auto done) { drill.inspect(done); });
+       const auto& point : status.points) {
+    const std::uint64_t cut = point.cut().number();
+    history::SiteSnapshots snapshots(desk.env(), desk.config(), "west");
+    const auto made = desk.await<Result<history::SnapshotStatus>>([&](auto done) {
+      snapshots.create({std::to_string(cut), {"split"}, history::CutNumber{cut}}, done);
+    });
+    if (!made) continue;
+    Contents contents;
+    for (const std::string name : kVolumes) {
+      const auto volume = rig.hosts()
+                              .node(made->nodes_of.at(name.substr(0, 2)).front())
+                              ->open(history::snapshot_export_name(made->about, name))
+                              .value();
+      contents[name] =
+          desk.await<Result<Bytes>>([&](auto done) { volume->read(0, volume->size(), done); })
+              .value();
+    }
+    shown.insert(contents);
+  }
+  EXPECT_TRUE(shown == std::set({rig.good, rig.damaged}));
+}
+
+TEST(Rollback, ALocalCopyThatMissedItsBeginningServesNoMix) {
+  for (const bool reaches_etcd : {true, false}) {
+    Damaged rig(5, 4 * kMiB, [](config::Config& config) {
+      config.source_copies = 2;
+      config.failover.move_after = 5s;
+    });
+    ASSERT_OK(rig.prepare());
+    for (std::uint64_t at = 0; at < 4 * kMiB; at += 256 * kKiB) {
+      ASSERT_OK(rig.write("s2.data", at, 128 * kKiB));
+    }
+    rig.run_for(2s);
+    const Bytes damaged = rig.read("east")->at("s2.data");
+    rig.stop_engines = [&] {
+      rig.hosts().stop("east-3");
+      rig.run_for(3s);
+      if (!reaches_etcd) rig.cluster().world().etcd("east").faults().unreachable_from = {"east-2"};
+      return Status{};
+    };
+    rig.rate = 256 * kKiB;
+    const auto timer =
+        rig.cluster().desk().env().loop.timer([&] { rig.cluster().machine("east-2").kill(); });
+    timer->set(8s);
+    ASSERT_FALSE(rig.run("good"));
+    EXPECT_EQ(rig.meter.progress.moved_bytes != 0, reaches_etcd);
+    rig.hosts().start("east-3");
+    rig.run_for(20s);
+    if (const auto volume = rig.hosts().node("east-3")->open("s2.data")) {
+      EXPECT_TRUE(damaged ==
+                  rig.cluster()
+                      .desk()
+                      .await<Result<Bytes>>([&](auto done) { (*volume)->read(0, 4 * kMiB, done); })
+                      .value());
+    }
+
+    rig.cluster().world().etcd("east").faults() = {};
+    rig.hosts().start("east-2");
+    rig.run_for(10s);
+    rig.rate = 0;
+    rig.stop_engines = [] { return Status{}; };
+    ASSERT_OK(rig.run("good"));
+    EXPECT_TRUE(rig.read("east").value() == rig.good);
+  }
+}
+
+class RollbackSeeds : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeded, RollbackSeeds, testing::Range<std::uint64_t>(1, 9));
+
+TEST_P(RollbackSeeds, ServesNoMixUnderFaultsAndCanBeUndone) {
+  Damaged rig(GetParam());
+  ASSERT_OK(rig.prepare());
+  Contents expected = rig.good;
+  expected.merge(rig.served().value());
+  rig.rate = kMiB;
+  for (int round = 0; rig.read("east").value_or(Contents{}) != rig.good; ++round) {
+    ASSERT_LT(round, 12);
+    const bool is_calm = round >= 4;
+    const auto errand = rig.begin_for(is_calm ? 10min : rig.random().between(300ms, 3s));
+    const Nanos fault_at = rig.cluster().world().now() + rig.random().between(0ms, 2s);
+    for (bool has_struck = is_calm; !errand->is_done(); rig.run_for(20ms)) {
+      const auto shown = rig.read("east");
+      ASSERT_TRUE(!shown || *shown == rig.good || *shown == rig.damaged);
+      if (rig.cluster().world().now() < fault_at || std::exchange(has_struck, true)) continue;
+      const std::string node = rig.random().pick(rig.cluster().config().nodes).first;
+      if (rig.random().chance(0.5)) rig.cluster().machine(node).power_cut();
+      rig.hosts().start(node);
+    }
+    rig.run_for(3s);
+  }
+  ASSERT_OK(rig.await_equal_sites());
+  EXPECT_TRUE(rig.served().value() == expected);
+  ASSERT_OK(rig.run(std::string(rig.last_plan.undo.at("split"))));
+  EXPECT_TRUE(rig.read("east").value() == rig.damaged);
+}
+
+// In half of the runs, one host has its data long before the other.
+TEST_P(RollbackSeeds, APromotionServesNoMix) {
+  Damaged rig(GetParam());
+  ASSERT_OK(rig.prepare());
+  rig.rate = GetParam() % 2 == 0 ? 4 * kMiB : 256 * kKiB;
+  auto errand = rig.begin_for(10min);
+  ASSERT_OK(rig.await("the halt", [&] { return !rig.open("s1.log"); }));
+  rig.run_for(rig.random().between(0ms, 1500ms));
+  rig.cluster().machine("east-2").kill();
+  rig.run_for(rig.random().one_of<Nanos>({0s, 3s}));
+  for (const auto& node : rig.cluster().config().nodes_of("east"))
+    rig.cluster().machine(node).kill();
+  errand.reset();
+  rig.run_for(1s);
+
+  simulator::Console& console = rig.cluster().console("west");
+  console.begin_promotion();
+  ASSERT_OK(rig.await("the promotion", [&] { return !console.is_busy(); }));
+  ASSERT_OK(console.outcome());
+  if (const auto shown = rig.read("west")) {
+    EXPECT_TRUE(*shown == rig.good || *shown == rig.damaged);
+    return;
+  }
+  ASSERT_OK(rig.run("good"));
+  admin::proto::Request attach;
+  for (const char* volume : kVolumes) attach.mutable_attach()->add_names(volume);
+  ASSERT_OK(rig.cluster().desk().order("west", attach));
+  EXPECT_TRUE(rig.read("west").value() == rig.good);
+}
+
+}  // namespace
+}  // namespace tidemark::restore
