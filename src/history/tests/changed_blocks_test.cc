@@ -41,6 +41,14 @@ class Backups : public Rig {
     return oracle().verdict();
   }
 
+  std::ptrdiff_t copies_in_step() {
+    std::ptrdiff_t count = 0;
+    for (const auto& [name, node] : console("west").answers().nodes) {
+      count += std::ranges::count_if(node.shards(), &admin::proto::ShardStatus::is_in_step);
+    }
+    return count;
+  }
+
   std::uint64_t dirty_bytes = 0;
 
  private:
@@ -101,6 +109,7 @@ TEST_P(ChangedBlocksSeeds, MissNothingAcrossFaults) {
     rig.network().heal_all();
     rig.hosts().start_the_dead();
     ASSERT_OK(rig.catch_up());
+    ASSERT_OK(rig.await("every copy", [&] { return rig.copies_in_step() == 6; }));
     rig.traffic().start(kLightLoad);
   }
 }

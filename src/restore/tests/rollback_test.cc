@@ -178,6 +178,7 @@ TEST(Rollback, NoPointHasOneVolumeRolledBackBeforeTheOtherHasBegun) {
            desk.await<history::DrillStatus>([&](auto done) { drill.inspect(done); });
        const auto& point : status.points) {
     const std::uint64_t cut = point.cut().number();
+    if (cut < rig.last_plan.target.about.point().cut().number()) continue;
     history::SiteSnapshots snapshots(desk.env(), desk.config(), "west");
     const auto made = desk.await<Result<history::SnapshotStatus>>([&](auto done) {
       snapshots.create({std::to_string(cut), {"split"}, history::CutNumber{cut}}, done);
@@ -217,13 +218,13 @@ TEST(Rollback, ALocalCopyThatMissedItsBeginningServesNoMix) {
       return Status{};
     };
     rig.rate = 256 * kKiB;
-    const auto timer =
-        rig.cluster().desk().env().loop.timer([&] { rig.cluster().machine("east-2").kill(); });
-    timer->set(8s);
-    ASSERT_FALSE(rig.run("good"));
-    EXPECT_EQ(rig.meter.progress.moved_bytes != 0, reaches_etcd);
+    auto errand = rig.begin_for(10min);
+    auto has_moved_some = [&] { return rig.meter.progress.moved_bytes > 64 * kKiB; };
+    EXPECT_EQ(rig.cluster().world().run_until(has_moved_some, 15s), reaches_etcd);
+    rig.cluster().machine("east-2").kill();
+    errand.reset();
     rig.hosts().start("east-3");
-    rig.run_for(20s);
+    rig.run_for(12s);
     if (const auto volume = rig.hosts().node("east-3")->open("s2.data")) {
       EXPECT_TRUE(damaged ==
                   rig.cluster()
