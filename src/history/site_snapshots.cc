@@ -171,11 +171,14 @@ void SiteSnapshots::agree_on_cut(const Lines& lines, const Answers& held) {
   *order.mutable_not_before() = highest_commit(held, std::exchange(committed_in_etcd_, {}));
   Lines near;
   for (std::size_t i = 0; i < lines.size(); ++i) {
-    if (!held[i]) objections_[lines[i]->shard()] = held[i].error().message;
-    if (held[i] && held[i]->reply.state().image_cut().number() + kMostCutsBehind >=
-                       order.not_before().number()) {
-      near.push_back(lines[i]);
+    if (!held[i]) {
+      objections_[lines[i]->shard()] = held[i].error().message;
+      continue;
     }
+    // A hold keeps its image back, however often this is tried.
+    const proto::State& state = held[i]->reply.state();
+    const wire::CutName& reached = state.is_in_step() ? state.newest() : state.image_cut();
+    if (reached.number() + kMostCutsBehind >= order.not_before().number()) near.push_back(lines[i]);
   }
   const Status whole = check_every_shard(near);
   whole ? pin(near, order, order.not_before()) : retry(whole.error());
