@@ -87,7 +87,7 @@ class Rollback {
 
   template <typename Act>
   Status for_each(Act act) {
-    return desk_.await<Status>([&](auto done) {
+    return desk_.await<Status>([&](const auto& done) {
       const auto one_done = join(parts_.size(), done);
       for (Part& part : parts_) act(part, one_done);
     });
@@ -108,7 +108,7 @@ class Rollback {
   history::Answers ask(const history::Lines& lines, const history::proto::Request& request,
                        Nanos patience) {
     return desk_.await<history::Answers>(
-        [&](auto done) { history::ask_all(lines, request, patience, done); });
+        [&](const auto& done) { history::ask_all(lines, request, patience, done); });
   }
 
   history::Answers pin(const history::Lines& lines, const SnapshotStatus& snapshot) {
@@ -135,7 +135,7 @@ class Rollback {
     TRY(await_commit());
     const std::string& name = plan_.undo.at(*plan_.whole.begin());
     history::SiteSnapshots snapshots(desk_.env(), desk_.config(), standby_);
-    const auto undo = desk_.await<Result<SnapshotStatus>>([&](auto done) {
+    const auto undo = desk_.await<Result<SnapshotStatus>>([&](const auto& done) {
       snapshots.create({name, plan_.whole, std::nullopt, kRollbackSnapshotLife}, done);
     });
     TRY(undo);
@@ -198,9 +198,10 @@ class Rollback {
     if (desk_.config().source_copies < 2 || !rule_holds("hand-over-no-half-rollback")) return {};
     for (const Nanos deadline = desk_.now() + kPatience; desk_.now() < deadline;
          desk_.sleep(kPollInterval)) {
-      const auto key = mirror::parse_key(shard, desk_.await<Result<env::Entry>>([&](auto done) {
-        desk_.env().etcd.get(mirror::key_of(shard), done);
-      }));
+      const auto key =
+          mirror::parse_key(shard, desk_.await<Result<env::Entry>>([&](const auto& done) {
+            desk_.env().etcd.get(mirror::key_of(shard), done);
+          }));
       if (key && (!key->custody.has_bequest() || !key->custody.bequest().bar().empty())) return {};
     }
     return fail("the source's etcd has not recorded that {} must stay where it is", shard);

@@ -37,7 +37,8 @@ bool is_named_for(std::string_view name, std::string_view suffix) {
 
 Status ask_owner(admin::Desk& desk, RollbackPart& part, RollbackPlan& plan) {
   SourceLine line(desk.env(), part.shard, part.node);
-  const auto reply = desk.await<Result<proto::Reply>>([&](auto done) { line.ask({}, {}, done); });
+  const auto reply =
+      desk.await<Result<proto::Reply>>([&](const auto& done) { line.ask({}, {}, done); });
   TRY(reply);
   const Standing& standing = reply->standing();
   if (standing.phase() != Standing::SERVING || standing.epoch() != plan.epoch) {
@@ -95,7 +96,7 @@ using Lists = std::map<std::string, SnapshotList>;  // By site.
 // The source has those of the time when it was the standby.
 Status take_named(const config::Config& config, const RollbackOrder& order, const Lists& lists,
                   const std::string& name, RollbackPlan& plan) {
-  const std::string standby = config.other_site(order.site);
+  const std::string& standby = config.other_site(order.site);
   const bool is_in_source = lists.at(order.site).find(name).has_value();
   if (is_in_source && lists.at(standby).find(name)) {
     return fail("both sites have a snapshot {}: delete the one that you do not mean", name);
@@ -123,7 +124,7 @@ Status take_point(admin::Desk& desk, const RollbackOrder& order, const Lists& li
   const std::string name = name_for(desk, kTargetSuffix);
   auto make_in = [&](const std::string& site) {
     history::SiteSnapshots snapshots(desk.env(), desk.config(), site);
-    return desk.await<Result<SnapshotStatus>>([&](auto done) {
+    return desk.await<Result<SnapshotStatus>>([&](const auto& done) {
       snapshots.create({name, order.databases, at, kRollbackSnapshotLife}, done);
     });
   };
@@ -172,7 +173,7 @@ void find_undo(const admin::Desk& desk, const Lists& lists, RollbackPlan& plan) 
 Result<Sent> ask(admin::Desk& desk, history::Line& line, const history::proto::Request& request,
                  Nanos patience) {
   const auto answer = desk.await<Result<history::Answer>>(
-      [&](auto done) { line.ask(request, {}, patience, done); });
+      [&](const auto& done) { line.ask(request, {}, patience, done); });
   TRY(answer);
   return answer->reply.sent();
 }
@@ -244,8 +245,8 @@ bool is_made_for_a_point(const std::string& snapshot) {
 
 void try_to_delete(admin::Desk& desk, const std::string& site, const std::string& snapshot) {
   history::SiteSnapshots snapshots(desk.env(), desk.config(), site);
-  std::ignore =
-      desk.await<Result<SnapshotList>>([&](auto done) { snapshots.remove(snapshot, false, done); });
+  std::ignore = desk.await<Result<SnapshotList>>(
+      [&](const auto& done) { snapshots.remove(snapshot, false, done); });
 }
 
 Status plan_rollback(admin::Desk& desk, const RollbackOrder& order, RollbackPlan& plan) {
@@ -253,7 +254,7 @@ Status plan_rollback(admin::Desk& desk, const RollbackOrder& order, RollbackPlan
   Lists lists;
   for (const std::string& site : std::views::keys(desk.config().sites)) {
     history::SiteSnapshots snapshots(desk.env(), desk.config(), site);
-    lists[site] = desk.await<SnapshotList>([&](auto done) { snapshots.list(done); });
+    lists[site] = desk.await<SnapshotList>([&](const auto& done) { snapshots.list(done); });
   }
   const auto* name = std::get_if<std::string>(&order.to);
   TRY(name != nullptr ? take_named(desk.config(), order, lists, *name, plan)

@@ -30,7 +30,7 @@ class Damaged : public Rig {
     admin::Desk desk = cluster().desk();
     history::SiteSnapshots snapshots(desk.env(), cluster().config(), "west");
     TRY(desk.await<Result<history::SnapshotStatus>>(
-        [&](auto done) { snapshots.create({.name = "good"}, done); }));
+        [&](const auto& done) { snapshots.create({.name = "good"}, done); }));
     for (const char* volume : kVolumes) TRY(write(volume, 8 * kKiB, 48 * kKiB));
     TRY(write("s2.data", 200 * kKiB, 200 * kKiB));
     damaged = read("east").value();
@@ -42,7 +42,7 @@ class Damaged : public Rig {
     TRY(opened);
     const Bytes data = simulator::fresh_bytes(random(), length);
     return cluster().desk().await<Status>(
-        [&](auto done) { (*opened)->write(offset, data, false, done); });
+        [&](const auto& done) { (*opened)->write(offset, data, false, done); });
   }
 
   // Fails unless the site serves all of the database.
@@ -58,7 +58,7 @@ class Damaged : public Rig {
     Contents contents;
     for (const auto& [name, volume] : exports) {
       const auto data = cluster().desk().await<Result<Bytes>>(
-          [&](auto done) { volume->read(0, volume->size(), done); });
+          [&](const auto& done) { volume->read(0, volume->size(), done); });
       TRY(data);
       contents[name] = *data;
     }
@@ -134,7 +134,7 @@ TEST(Rollback, ItsUndoHasTheLastWriteAndOldConnectionsEnd) {
   };
   ASSERT_OK(rig.run("good"));
   auto flush = [&](nbd::Export& volume) {
-    return rig.cluster().desk().await<Status>([&](auto done) { volume.flush(done); });
+    return rig.cluster().desk().await<Status>([&](const auto& done) { volume.flush(done); });
   };
   EXPECT_FALSE(flush(*old));
   EXPECT_OK(flush(*other));
@@ -175,12 +175,12 @@ TEST(Rollback, NoPointHasOneVolumeRolledBackBeforeTheOtherHasBegun) {
   history::SiteDrill drill(desk.env(), desk.config(), "west");
   std::set<Contents> shown;
   for (const auto status =
-           desk.await<history::DrillStatus>([&](auto done) { drill.inspect(done); });
+           desk.await<history::DrillStatus>([&](const auto& done) { drill.inspect(done); });
        const auto& point : status.points) {
     const std::uint64_t cut = point.cut().number();
     if (cut < rig.last_plan.target.about.point().cut().number()) continue;
     history::SiteSnapshots snapshots(desk.env(), desk.config(), "west");
-    const auto made = desk.await<Result<history::SnapshotStatus>>([&](auto done) {
+    const auto made = desk.await<Result<history::SnapshotStatus>>([&](const auto& done) {
       snapshots.create({std::to_string(cut), {"split"}, history::CutNumber{cut}}, done);
     });
     if (!made) continue;
@@ -190,9 +190,9 @@ TEST(Rollback, NoPointHasOneVolumeRolledBackBeforeTheOtherHasBegun) {
                               .node(made->nodes_of.at(name.substr(0, 2)).front())
                               ->open(history::snapshot_export_name(made->about, name))
                               .value();
-      contents[name] =
-          desk.await<Result<Bytes>>([&](auto done) { volume->read(0, volume->size(), done); })
-              .value();
+      contents[name] = desk.await<Result<Bytes>>(
+                               [&](const auto& done) { volume->read(0, volume->size(), done); })
+                           .value();
     }
     shown.insert(contents);
   }
@@ -226,11 +226,11 @@ TEST(Rollback, ALocalCopyThatMissedItsBeginningServesNoMix) {
     rig.hosts().start("east-3");
     rig.run_for(12s);
     if (const auto volume = rig.hosts().node("east-3")->open("s2.data")) {
-      EXPECT_TRUE(damaged ==
-                  rig.cluster()
-                      .desk()
-                      .await<Result<Bytes>>([&](auto done) { (*volume)->read(0, 4 * kMiB, done); })
-                      .value());
+      EXPECT_TRUE(damaged == rig.cluster()
+                                 .desk()
+                                 .await<Result<Bytes>>(
+                                     [&](const auto& done) { (*volume)->read(0, 4 * kMiB, done); })
+                                 .value());
     }
 
     rig.cluster().world().etcd("east").faults() = {};
