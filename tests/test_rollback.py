@@ -124,7 +124,7 @@ def test_it_shows_its_plan_goes_on_after_a_kill_moves_what_differs_and_is_undone
     before = link_bytes(lab)
     undone = lab.tidemark("rollback", "db000", site="east", to=done["undo"]["db000"], yes=True,
                           json=True)
-    print("on the link:", [(now - then) / len(damage) for now, then in zip(link_bytes(lab), before)])
+    print("link:", [(now - then) / len(damage) for now, then in zip(link_bytes(lab), before)])
     assert json.loads(undone.stdout)["moved_bytes"] == len(damage)
     assert lab.connect("east", VOLUME).pread(len(damage), 0) == b"last" + damage[4:]
     assert other.pread(7, 0) == b"runs on"

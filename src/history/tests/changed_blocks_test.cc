@@ -129,7 +129,7 @@ TEST(ChangedBlocks, AreNoneWithoutWritesAndAllThatHasGrown) {
   ASSERT_OK(rig.hosts().reload(desk));
   ASSERT_OK(rig.catch_up());
   ASSERT_OK(rig.back_up());
-  EXPECT_EQ(rig.dirty_bytes, 2 * 64 * kKiB);
+  EXPECT_EQ(rig.dirty_bytes, 2 * (64 * kKiB));  // From each copy.
 }
 
 TEST_P(ChangedBlocksSeeds, MissNothingAcrossAPromotionThatGoesBackAndTheReturn) {
