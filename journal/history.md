@@ -1,6 +1,6 @@
 # Drills, verify and history
 
-All three need the volumes as they were at a cut, while the applier moves on.
+All three need the volumes as they were at a cut, while the applier moves on. [snapshots.md](snapshots.md) tells how they later came to share one log.
 
 ## Freezing a cut
 

@@ -406,7 +406,9 @@ std::string Keeper::drill_export(const std::string& volume) const {
 std::string Keeper::id_for_drill_at(std::uint64_t cut) const {
   const bool is_home = config_.shards.at(shard_).home.at(config_.nodes.at(node_).site) == node_;
   const bool is_unwritten = first_commit_ && cut > *first_commit_ && !written_drills_.contains(cut);
-  return is_home && is_unwritten ? "" : fmt::format("{:x}", env_.clock.wall() / 1us);
+  // Another epoch may have a cut of that number, and a clone may have fewer volumes.
+  return is_home && is_unwritten && !drill_volumes_ ? ""
+                                                    : fmt::format("{:x}", env_.clock.wall() / 1us);
 }
 
 void Keeper::end_drill(const Error& reason) {

@@ -4,6 +4,8 @@
 
 #include "config/quantity.h"
 #include "history/keeper.h"
+#include "history/scan.h"
+#include "history/sending.h"
 #include "history/shelf.h"
 #include "history/window.h"
 
@@ -131,6 +133,7 @@ void Keeper::yield_snapshot(const std::string& reason) {
 }
 
 void Keeper::yield_time() {
+  if (inbox_ == nullptr) past_->limit_saves();
   // A source may apply whatever is durable; a standby, what is committed.
   const Lsn limit = image_ ? Lsn{image_->lsn()} : store_.durable();
   const bool is_behind =

@@ -4,6 +4,7 @@ namespace tidemark::history {
 namespace {
 
 constexpr Nanos kTendInterval = 250ms;
+constexpr Nanos kLongestSave = 1s;
 constexpr std::uint64_t kMostLayerBytes = 256 * kMiB;
 constexpr int kStepsInJob = 8;  // Whoever closes the store waits for a job.
 
@@ -45,6 +46,15 @@ Held Past::hold(Lsn lsn, Hold::Terms terms, proto::LayerHeader label, Callback<S
         if (on_begun) on_begun(*reached ? hold->health() : *reached);
       }));
   return hold;
+}
+
+void Past::limit_saves() {
+  const Nanos now = env_.clock.steady();
+  if (std::exchange(applied_, store_.applied()) == store_.applied() && recorder_->saving()) {
+    if (now - applied_since_ < kLongestSave) return;
+    recorder_->interrupt();
+  }
+  applied_since_ = now;
 }
 
 void Past::tend() {

@@ -30,6 +30,8 @@ class Past {
 
   // Follows the release of holds now, and not only within a moment.
   void tend();
+  // Call it often while no long save may hold up a change of role, or the jobs of a source.
+  void limit_saves();
   // While the disk is short, that frees space first.
   void set_pressed(bool is_pressed) { is_pressed_ = is_pressed; }
   // Some space may be about to be freed.
@@ -49,6 +51,8 @@ class Past {
   Lsn recorded_from_;  // Earlier records may be applied again, but their old content is saved.
   std::shared_ptr<Recorder> recorder_;
   std::shared_ptr<Tidier> tidier_;
+  Lsn applied_{};
+  Nanos applied_since_{};
   bool is_observing_ = false;
   bool is_settling_ = false;
   bool is_stepping_ = false;

@@ -53,7 +53,18 @@ Status Recorder::before_apply(store::Image& image, std::span<const store::Record
   const backlog::ExtentSet changed = changed_by(records);
   if (changed.empty()) return {};
   reached_ = records.front().begin;
-  return attempt(failed_saves_, [&] { return save(image, changed); });
+  const std::tuple step(reached_, records.back().end, records.front().extent);
+  if (std::exchange(interrupted_, std::nullopt) != step) saved_until_ = {};
+  is_interrupted_ = false;
+  TRY(attempt(failed_saves_, [&]() -> Status {
+    while (saved_until_ != backlog::kPastTheEnd && !interrupted_) {
+      TRY(save(image, changed, saved_until_));
+      if (is_interrupted_ && saved_until_ != backlog::kPastTheEnd) interrupted_ = step;
+    }
+    return {};
+  }));
+  if (interrupted_) return std::unexpected(Error{"it is still saving old content", EAGAIN});
+  return {};
 }
 
 Status Recorder::before_checkpoint(Lsn lsn) {
@@ -74,7 +85,13 @@ Status Recorder::before_mend(Lsn lsn, store::Image& image, std::span<const Exten
   reached_ = std::max(reached_, lsn);
   backlog::ExtentSet changed;
   for (const Extent& extent : extents) changed.add(extent);
-  auto work = [&] { return changed.empty() ? follow_holds() : save(image, changed); };
+  auto work = [&]() -> Status {
+    for (backlog::Place place; place != backlog::kPastTheEnd && !changed.empty();) {
+      is_interrupted_ = false;
+      TRY(save(image, changed, place));
+    }
+    return follow_holds();
+  };
   const Status saved = insist([&] { return attempt(failed_layers_, work); });
   // The caller cannot wait.
   return saved || is_pledged_ ? saved : give_up(saved.error());
@@ -197,22 +214,23 @@ void Recorder::choose_lookups(const Spans& spans) {
   saved_.set(chosen);
 }
 
-Status Recorder::save(store::Image& image, const backlog::ExtentSet& changed) {
-  for (backlog::Place place; place != backlog::kPastTheEnd;) {
-    TRY(follow_holds());
-    if (!layer_ || (is_marked_ == false && !rule_holds("save-for-views"))) break;
-    is_outdated_ = is_recovered_ || span_->content_bytes() >= layer_bytes_ ||
-                   span_->patches() >= kMostPatchesInLayer;
-    if (is_outdated_) continue;
-    const auto gaps = find_unsaved(changed, place);
-    TRY(gaps);
-    if (gaps->empty()) continue;
-    TRY(save_some(image, *gaps, place));
-    const bool syncs = is_marked_ == true && rule_holds("sync-history-before-applying");
-    TRY(syncs ? layer_->sync() : layer_->write_out());
-    TRY(span_->follow(*layer_));
+Status Recorder::save(store::Image& image, const backlog::ExtentSet& changed,
+                      backlog::Place& place) {
+  TRY(follow_holds());
+  if (!layer_ || (is_marked_ == false && !rule_holds("save-for-views"))) {
+    place = backlog::kPastTheEnd;
+    return {};
   }
-  return {};
+  is_outdated_ = is_recovered_ || span_->content_bytes() >= layer_bytes_ ||
+                 span_->patches() >= kMostPatchesInLayer;
+  if (is_outdated_) return {};
+  const auto gaps = find_unsaved(changed, place);
+  TRY(gaps);
+  if (gaps->empty()) return {};
+  TRY(save_some(image, *gaps, place));
+  const bool syncs = is_marked_ == true && rule_holds("sync-history-before-applying");
+  TRY(syncs ? layer_->sync() : layer_->write_out());
+  return span_->follow(*layer_);
 }
 
 Result<std::vector<Extent>> Recorder::find_unsaved(const backlog::ExtentSet& changed,
@@ -253,7 +271,7 @@ Status Recorder::save_some(store::Image& image, const std::vector<Extent>& gaps,
     }
     bytes += std::min(piece.length, kMaxPieceBytes);
     // The hold that needs a long trim saved may have been released.
-    has_enough = bytes >= kAheadBytes || followed_version_ != log_->version();
+    has_enough = bytes >= kAheadBytes || is_interrupted_ || followed_version_ != log_->version();
     if (!has_enough) return {};
     place = backlog::end_of(piece);
     return fail("that is enough for one sync");

@@ -29,6 +29,9 @@ class Recorder final : public store::ApplyObserver {
   // Any thread.
   void set_pledged(bool is_pledged) { is_pledged_ = is_pledged; }
   std::optional<VolumeId> saving() const { return saving_; }  // At this moment.
+  // Has a before_apply() that is under way fail soon, so that the applier does what waits for its
+  // step to end. The next try goes on from there.
+  void interrupt() { is_interrupted_ = true; }
 
  private:
   Status attempt(int& failures, absl::FunctionRef<Status()> work);
@@ -38,8 +41,8 @@ class Recorder final : public store::ApplyObserver {
   Status set_mark(bool is_wanted);
   Status stop();
   void choose_lookups(const Spans& spans);
-  Status save(store::Image& image, const backlog::ExtentSet& changed);
-  // These two go as far as is wise for one sync, and advance `place`.
+  // These three go as far as is wise for one sync, and advance `place`.
+  Status save(store::Image& image, const backlog::ExtentSet& changed, backlog::Place& place);
   Result<std::vector<Extent>> find_unsaved(const backlog::ExtentSet& changed,
                                            backlog::Place& place);
   Status save_some(store::Image& image, const std::vector<Extent>& gaps, backlog::Place& place);
@@ -52,6 +55,8 @@ class Recorder final : public store::ApplyObserver {
   std::shared_ptr<Span> span_;  // Of that.
   SpanReader saved_;            // Some of the spans. Saving a range twice does no harm.
   std::uint64_t followed_version_ = 0;
+  std::optional<std::tuple<Lsn, Lsn, Extent>> interrupted_;  // It tells those records from others.
+  backlog::Place saved_until_;
   Lsn reached_{};
   Lsn next_hold_at_{};
   Lsn covered_{};
@@ -62,6 +67,7 @@ class Recorder final : public store::ApplyObserver {
   int failed_saves_ = 0;           // These count failures in a row.
   int failed_seals_ = 0;
   int failed_layers_ = 0;
+  std::atomic<bool> is_interrupted_ = false;
   std::atomic<bool> is_pledged_ = false;
   std::atomic<std::optional<VolumeId>> saving_;
 };

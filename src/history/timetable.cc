@@ -45,7 +45,7 @@ proto::State only_for(proto::State state, const config::Shard& shard) {
 std::string mention_partial_point(const std::vector<proto::Point>& partial,
                                   const proto::Point& taken, Nanos unix_time) {
   const auto next = std::ranges::upper_bound(partial, unix_time / 1ms, {}, &proto::Point::unix_ms);
-  if (next == partial.begin() || std::prev(next)->cut().number() < taken.cut().number()) return "";
+  if (next == partial.begin() || std::prev(next)->unix_ms() < taken.unix_ms()) return "";
   return fmt::format("Some shards can go back to {}: `tidemark drill start --at {}` shows those.",
                      format_moment(std::prev(next)->unix_ms() * 1ms),
                      std::prev(next)->cut().number());
@@ -170,16 +170,18 @@ Result<proto::Point> Timetable::point_at(const config::Config& config, const std
 
 Result<proto::Point> Timetable::point_of(const config::Config& config, const std::string& site,
                                          CutNumber number) const {
-  std::optional<proto::Point> latest;  // Each epoch numbers its cuts anew.
+  std::vector<proto::Point> named;
   for (const bool is_whole : {true, false}) {
     for (proto::Point& point : points_where(config, is_whole)) {
-      if (CutNumber{point.cut().number()} == number &&
-          (!latest || point.epoch() > latest->epoch())) {
-        latest = std::move(point);
-      }
+      if (CutNumber{point.cut().number()} == number) named.push_back(std::move(point));
     }
   }
-  if (latest) return *latest;
+  if (named.size() == 1) return named[0];
+  if (named.size() > 1) {
+    return fail("epochs {} and {} each have a point at {}: give its time instead, {} or {}",
+                named[0].epoch(), named[1].epoch(), format_point_name(number),
+                format_moment(named[0].unix_ms() * 1ms), format_moment(named[1].unix_ms() * 1ms));
+  }
   return fail("the history of site {} has no point at {}{}", site, format_point_name(number),
               silence_ ? ", as far as its nodes answer: " + silence_->message
                        : ": `tidemark drill status` lists its points");

@@ -191,6 +191,23 @@ TEST(Timetable, RefusesATimeWhoseTurnASilentCopyMayHaveBegunEarlier) {
   EXPECT_EQ(cut_at(42, 1050ms), 42);
 }
 
+TEST(Timetable, RefusesANumberThatTwoEpochsHave) {
+  config::Config config = simulator::config_of({.shards = 1});
+  config.history = with_history().history;
+  proto::State state;
+  for (const int epoch : {1, 3}) {
+    proto::Point& point = *state.add_points();
+    point.set_epoch(epoch);
+    point.set_unix_ms(epoch);
+    point.mutable_cut()->set_term(epoch);
+    point.mutable_cut()->set_number(32);
+  }
+  Timetable timetable;
+  timetable.add("s0", state);
+  EXPECT_FALSE(timetable.point_at(config, "west", CutNumber{32}));
+  EXPECT_EQ(timetable.point_at(config, "west", 1ms).value().epoch(), 1);
+}
+
 TEST_F(Points, NoEarlierOneIsTakenForOneThatASilentNodeMayHold) {
   ASSERT_NO_FATAL_FAILURE(start());
   rig().machine("west-0").kill();

@@ -212,6 +212,32 @@ TEST_P(Model, AnOldSnapshotBehindPassingPointsKeepsEachBlockOnce) {
   EXPECT_OK(check(kept[0]));
 }
 
+TEST(Recorder, ALongSaveCanBeInterruptedAndReadsNothingTwice) {
+  struct SlowImage final : store::Image {
+    Status read(VolumeId /*volume*/, std::uint64_t /*offset*/, std::span<char> out) override {
+      std::ranges::fill(out, 'x');
+      bytes += out.size();
+      if (bytes % kMiB == 0) recorder->interrupt();
+      return {};
+    }
+    Result<std::optional<Extent>> next_data(const Extent& extent) override { return extent; }
+    Recorder* recorder = nullptr;
+    std::uint64_t bytes = 0;
+  } image;
+  fake::Disk disk;
+  const auto log = std::make_shared<UndoLog>(UndoFolder{disk, "/history"}, Spans{}, 1);
+  Recorder recorder(log, 1, kGiB, std::nullopt);
+  image.recorder = &recorder;
+  const Held hold = log->hold({}, {{kFirst}, Hold::Kind::kPoint});
+  const store::Record trim{.kind = store::RecordKind::kZero, .extent = {kFirst, 0, 5 * kMiB / 2}};
+  for (const bool ends : {false, false, true}) {
+    EXPECT_EQ(recorder.before_apply(image, {&trim, 1}).has_value(), ends);
+  }
+  EXPECT_OK(hold->health());
+  EXPECT_EQ(image.bytes, trim.extent.length);
+  EXPECT_EQ(log->spans().at(0)->content_bytes(), trim.extent.length);
+}
+
 TEST(Index, FindsWhatAMapFindsAtEveryDepth) {
   fake::Random random(1);
   for (const int count : {0, 1, 73, 74, 73 * 73, 73 * 73 + 1, 20'000}) {
