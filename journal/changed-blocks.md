@@ -23,7 +23,7 @@ makes a qcow2 overlay on the export, reads the extents that `nbdinfo` lists thro
 Copy-on-read takes whole clusters, so they are 4 KiB, and larger only above 8 TiB, where qcow2's tables demand it. At the default of
 64 KiB, one changed block would read sixteen.
 
-`tests/test_backup.py` scatters 500 writes and trims a night: the increment holds exactly those blocks, so it reads 1.0 times what changed.
+`tests/test_backup.py` scatters 200 writes and trims a night: the increment holds exactly those blocks, so it reads 1.0 times what changed.
 `qemu-io` has one read in flight for each volume. That has not been timed on a slow disk.
 
 The first version exited 0 when the snapshot had left a database out, and called that backup full. Whoever then removed the older

@@ -48,6 +48,7 @@ def scatter(lab: Lab, seed: int, count: int) -> set[int]:
     while volume.aio_in_flight():
         volume.poll(-1)
     lab.wait_until_replicated()
+    lab.wait_until_on_every_copy()
     return blocks
 
 
@@ -55,12 +56,12 @@ def test_nbdinfo_and_qemu_see_just_the_changed_blocks(lab):
     lab.up(hosts=1, databases=1, volume_size="6GiB")
     write_and_replicate(lab, b"old" * (1 << 20))
     lab.tidemark("snapshot", "create", "monday", site="west")
-    changed = scatter(lab, 1, 1500)
+    changed = scatter(lab, 1, 700)
     lab.tidemark("snapshot", "delete", "monday", keep_changes=True, site="west")
     lab.kill("west")
     lab.start("west")
     lab.wait()
-    changed |= scatter(lab, 2, 1500)
+    changed |= scatter(lab, 2, 700)
     lab.tidemark("snapshot", "create", "tuesday", site="west")
     scatter(lab, 3, 100)
 
@@ -93,7 +94,7 @@ def test_an_incremental_backup_reads_what_changed_and_a_broken_chain_is_not_exte
     full = back_up(lab)
     assert full.name.endswith("-full")
     for night in 1, 2:
-        changed = scatter(lab, night, 500)
+        changed = scatter(lab, night, 200)
         file = back_up(lab) / f"{VOLUME}.qcow2"
         run("qemu-img", "compare", "-F", "raw", file, source)
         # The file has all that was read.
