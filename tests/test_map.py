@@ -171,7 +171,7 @@ def test_dovecot_follows_its_database_through_a_restore_a_switchover_and_a_promo
     assert host.subjects() == ["first", "second", "third"]
     kernel_log = guest.run("dmesg")
     assert not re.search(KERNEL_ERRORS, kernel_log)
-    assert kernel_log.count("recovery complete") == 2  # The drill's and the rollback's.
+    assert kernel_log.count("recovery complete") == 3  # The drill's, and the rollback's two.
 
     # The old source is alive, so its devices give errors and its Dovecot stops.
     lab.wait_until_replicated("east")
