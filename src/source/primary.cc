@@ -134,7 +134,7 @@ void Primary::seek_clearance(const Options& options) {
                         std::move(events_.on_noted), std::move(events_.on_lost),
                         std::move(events_.on_stranded),
                         [this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); },
-                        std::move(events_.on_short)});
+                        std::move(events_.on_short), [this] { stand_aside(); }});
 }
 
 // What was never answerable may lie past a seal, and a restore goes on from the seal.

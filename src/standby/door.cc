@@ -85,8 +85,9 @@ Status Door::check_heir(wire::CallerId caller, const wire::Owner& heir,
   }
   const bool holds_nothing = replica.inbox().newest().epoch() != events_.epoch().number();
   if (has_had_local_copies_ || node.name == owner() || holds_nothing) return {};
-  return fail("{} may inherit shard {} only while replication.source_copies is 2", node.name,
-              shard_.name);
+  return fail(
+      "{} may inherit shard {} only while replication.source_copies is 2: set that, and reload",
+      node.name, shard_.name);
 }
 
 // It is trusted no further than by a restore, which takes the shard from it until that commit.

@@ -49,7 +49,7 @@ TEST(HandoverFaults, AnHeirWhoseDiskWasSwappedDoesNotServe) {
   rig.run_for(1s);
   rig.hosts().start("east-1");
   rig.run_for(6s);
-  EXPECT_THAT(rig.status_on("east-1").value().problem(), HasSubstr("old or empty"));
+  EXPECT_THAT(rig.status_on("east-1").value().problem(), HasSubstr("the handover knows of writes"));
   ASSERT_OK(rig.await_serving("east-0"));
   EXPECT_OK(rig.catch_up());
 }
@@ -196,7 +196,8 @@ TEST(HandoverFaults, AnOwnerWaitsForNoWordOnceItHasNoLocalCopy) {
   EXPECT_OK(rig.await_serving("east-0"));
 }
 
-TEST(HandoverFaults, AnOldOwnerThatFirstMeetsTheHeirsNoteDoesNotBlameItsDisk) {
+// only-the-owner-unseals
+TEST(HandoverFaults, AnOldOwnerThatRegainsOnlyEtcdLeavesTheKeyAndBlamesNoDisk) {
   for (int seed = 1; seed <= 6; ++seed) {
     HandoverRig rig(seed);
     ASSERT_OK(rig.start());
@@ -205,6 +206,8 @@ TEST(HandoverFaults, AnOldOwnerThatFirstMeetsTheHeirsNoteDoesNotBlameItsDisk) {
     rig.etcd().faults().unreachable_from = {"east-0"};
     ASSERT_OK(rig.await_serving("east-1"));
     rig.run_for(seed * 370ms);
+    rig.etcd().on_write(
+        [&](const auto&, const auto&) { EXPECT_EQ(rig.key().owner().number(), 1); });
     rig.etcd().faults().unreachable_from.clear();
     ASSERT_OK(rig.await("it to step down", [&] {
       EXPECT_FALSE(rig.hosts().node("east-0")->why_stopped("s0")) << "seed " << seed;

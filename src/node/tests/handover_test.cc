@@ -57,7 +57,6 @@ TEST(Handover, LetsEachHostBeDrainedAndRebootedInTurn) {
   EXPECT_OK(rig.catch_up());
 }
 
-// only-the-owner-unseals
 TEST(Handover, FollowsTheLossOfAHostWithin30SecondsAndTheHostComesBackAsTheCopy) {
   using Act = std::function<void(HandoverRig&)>;
   const Act start = [](auto& rig) { rig.hosts().start("east-0"); };
@@ -127,28 +126,25 @@ TEST(Handover, LetsALostHostLeaveTheConfigAndItsCopiesBeRebuiltElsewhere) {
 
 // tails-begin-at-the-local-copy
 TEST(Handover, ReachesACopyThatLaggedWhenTheMirrorsWereChosen) {
-  HandoverRig rig(1, {.shards = 1,
-                      .journal_bytes = 8 * kMiB,
-                      .source_copies = 2,
-                      .mirrors = config::Mirrors::kOff});
-  ASSERT_OK(rig.Cluster::start(simulator::kLight));
-  rig.run_for(2s);
-  rig.machine("east-1").timing().background_job = {900ms, 900ms};
-  config::Config file = rig.config();
-  file.mirrors = config::Mirrors::kAuto;
-  rig.edit(file);
-  bool has_gone = false;
-  rig.etcd().on_write([&](const auto&, const auto&) {
-    if (rig.key().state() != Custody::MIRRORED || std::exchange(has_gone, true)) return;
-    rig.world().after(20ms, [&] {
-      rig.machine("east-0").kill();
-      rig.machine("east-1").timing() = {};
+  for (int seed = 1; seed <= 4; ++seed) {
+    SCOPED_TRACE(seed);
+    HandoverRig rig(seed, {.shards = 1, .source_copies = 2, .mirrors = config::Mirrors::kOff});
+    rig.network().between_sites().delay = {200us, 300us};  // So the standby is mostly ahead of it.
+    ASSERT_OK(
+        rig.Cluster::start({.chain_gap = 5ms, .longest_chain = 2, .bulk_bytes_per_second = 0}));
+    rig.run_for(2s);
+    bool has_gone = false;
+    rig.etcd().on_write([&](const auto&, const auto&) {
+      if (rig.key().state() != Custody::MIRRORED || std::exchange(has_gone, true)) return;
+      rig.world().after(0ns, [&] { rig.machine("east-0").kill(); });
     });
-  });
-  rig.run_for(1s);
-  admin::Desk desk = rig.desk();
-  std::ignore = rig.hosts().reload(desk);  // It may miss east-0.
-  EXPECT_OK(rig.await_serving("east-1"));
+    config::Config file = rig.config();
+    file.mirrors = config::Mirrors::kAuto;
+    rig.edit(file);
+    admin::Desk desk = rig.desk();
+    std::ignore = rig.hosts().reload(desk);  // It may miss east-0.
+    EXPECT_OK(rig.await_serving("east-1"));
+  }
 }
 
 // a-local-copy-leaves-room
