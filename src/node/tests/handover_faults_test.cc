@@ -156,6 +156,7 @@ TEST(HandoverFaults, TheDeathOfBothMirrorsStopsNoWriteWhileTheLinkIsDown) {
 TEST(HandoverFaults, AnOwnerStartsOnTheWordOfItsCopyOrTheStandbyOrTheOperator) {
   HandoverRig rig(1, {.east_nodes = 4, .shards = 1, .source_copies = 2});
   ASSERT_OK(rig.start());
+  rig.run_for(4s);  // Until the nodes that serve nothing can confirm the site too.
   auto restart = [&] {
     rig.hosts().stop("east-0");
     rig.run_for(6s);
