@@ -13,8 +13,9 @@ constexpr Nanos kLongestWait = 1s;
 constexpr Nanos kWaitForMending = 5s;  // Of a read of a bad block, while none is mended.
 constexpr Nanos kRecoveryTime = 4s;    // After a fault in the site, such as a lost neighbour.
 // A write that is too large for a quarter of the journal may be torn, at a multiple of the piece.
-constexpr std::uint64_t kMostUntornBytes = 254 * kKiB;
+constexpr std::uint64_t kMostUntornBytes = 252 * kKiB;
 constexpr std::uint64_t kTornPieceBytes = 2 * kKiB;
+constexpr std::uint64_t kMostUnlentBytes = 254 * kKiB;
 
 Place block_at(const Part& part, std::uint64_t offset_in_image) {
   const auto [volume, offset] = volume_at(part, offset_in_image);
@@ -307,7 +308,7 @@ void Client::send_write(Place place, ByteView data, bool fua, Callback<> done) {
   }
   Callback<Status> answered = on_changed(history_->head(), std::move(done));
   nbd::Export& volume = *exports_[place.volume];
-  if (data.size() <= kMostUntornBytes)
+  if (data.size() <= kMostUnlentBytes)
     return volume.write(place.offset, data, fua, std::move(answered));
   auto lent = std::make_unique<const Bytes>(data);
   const ByteView view = *lent;

@@ -4,6 +4,7 @@
 
 #include "group/placement.h"
 #include "simulator/commands.h"
+#include "simulator/moves.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -112,8 +113,11 @@ void remove_standby_host(Mayhem& m, Chore& chore, config::Config file) {
 }  // namespace
 
 void reload_until_done(Mayhem& m, Chore& chore) {
-  chore.insist("reload", [&m](admin::Desk& desk) -> Status {
-    TRY(m.cluster.hosts().reload(desk));
+  chore.insist("reload", [&](admin::Desk& desk) -> Status {
+    const Status reloaded = m.cluster.hosts().reload(desk);
+    if (!reloaded && reloaded.error().message.contains("has its data on"))
+      TRY(move_all_home(m, chore));
+    TRY(reloaded);
     for (const auto& [site, unused] : desk.config().sites) {
       const admin::SiteStatus status = desk.look(site);
       if (status.state == admin::State::kUnreachable || !status.coverage.unknown_members.empty()) {

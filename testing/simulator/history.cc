@@ -94,6 +94,7 @@ Status History::reopen(const Image& image, Stamp now) {
                 to_seconds(changes_[kept].shown.time));
   }
   while (head() > kept) {
+    dropped_.insert(fingerprint_);
     prefixes_.erase(std::prev(prefixes_.upper_bound(fingerprint_)));
     fingerprint_ = changes_.back().before;
     changes_.pop_back();

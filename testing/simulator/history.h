@@ -53,6 +53,8 @@ class History {
   // that were never shown.
   Status reopen(const Image& image, Stamp now);
 
+  // It was sent, but never shown, and lost when the shard next served.
+  bool has_dropped(Fingerprint content) const { return dropped_.contains(content); }
   // One for each prefix with that content.
   std::vector<Window> windows_of(Fingerprint content) const;
   // One for each restore that may have left this image part way: every byte of it is one that the
@@ -88,6 +90,7 @@ class History {
   Fingerprint fingerprint_;
   std::vector<Change> changes_;
   std::multimap<Fingerprint, Prefix> prefixes_;
+  std::set<Fingerprint> dropped_;
   Prefix shown_ = 0;
 };
 

@@ -27,7 +27,10 @@ std::optional<std::vector<Window>> Oracle::windows_of_local_copy(const Part& par
                                                  : history.contents_like(held->image, holes)) {
     std::ranges::copy(history.windows_of(content), std::back_inserter(windows));
   }
-  if (windows.empty() && !hosts_.is_damaged(node)) {
+  // A stand-in, which names no hash, may have brought it to a seal that etcd then forgot.
+  const bool is_of_a_lost_seal =
+      held->progress.exact().hash() == 0 && history.has_dropped(fingerprint_of(held->image));
+  if (windows.empty() && !is_of_a_lost_seal && !hosts_.is_damaged(node)) {
     report(fmt::format("the local copy of {} is wrong on {}: {}", part.name, node,
                        history.compare(held->image)));
   }

@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "admin/move.h"
 #include "group/placement.h"
 #include "simulator/lasting.h"
 #include "wire/owners.h"
@@ -49,12 +50,13 @@ Callback<> cut_off(Mayhem& m, const std::string& node) {
   fake::EtcdFaults& etcd = m.cluster.world().etcd(site).faults();
   etcd.unreachable_from.insert(node);
   return [&m, &etcd, node, places] {
-    etcd.unreachable_from.erase(node);
-    auto heal = [&m, node, places] {
+    Callback<> first = [&etcd, node] { etcd.unreachable_from.erase(node); };
+    Callback<> second = [&m, node, places] {
       for (const std::string& place : places) m.cluster.network().heal(node, place);
     };
-    // Until then it has only etcd's word for who owns its shards.
-    m.chores.is_calm() ? heal() : m.undo(m.any_duration(), heal);
+    if (m.random.chance(0.3)) std::swap(first, second);
+    first();
+    m.chores.is_calm() ? second() : m.undo(m.any_duration(), std::move(second));
   };
 }
 
@@ -75,16 +77,25 @@ Callback<> hang_disk(Mayhem& m, const std::string& node) {
 bool is_owner(Mayhem& m, const std::string& node) {
   const Oracle& oracle = m.cluster.oracle();
   return std::ranges::any_of(m.cluster.hosts().parts(), [&](const auto& part) {
-    return placement_of(m, part.second.shard).owner() == node ||
-           placement_of(m, part.second.shard).owner() !=
-               oracle.last_server(oracle.epoch().number(), part.first);
+    const std::string server = oracle.last_server(oracle.epoch().number(), part.first);
+    return server.empty() || server == node;
   });
 }
 
-// If others serve all its shards by then, it may come back with an old disk or an empty one.
+void put_etcd_back(Mayhem& m, std::uint64_t epoch, const fake::Etcd::Snapshot& old) {
+  if (epoch != m.cluster.oracle().epoch().number() || !m.handover.is_done()) return;
+  m.say("etcd goes back");
+  m.rolled_back_etcds.insert(m.cluster.source());
+  m.cluster.world().etcd(m.cluster.source()).roll_back(old);
+}
+
+// It may find etcd as it left it. If others serve all its shards by then, it may also come back
+// with an old disk or an empty one.
 Callback<> lose(Mayhem& m, const std::string& node, Loss loss) {
   m.say(node + " is lost");
-  return [&m, node, old = m.first_disks[node], bring_back = loss(m, node)]() mutable {
+  return [&m, node, old = m.first_disks[node], epoch = m.cluster.oracle().epoch().number(),
+          etcd = m.cluster.world().etcd(m.cluster.source()).snapshot(),
+          bring_back = loss(m, node)]() mutable {
     Hosts& hosts = m.cluster.hosts();
     if (m.random.chance(0.3) && m.handover.is_done() && !m.is_rebuilding &&
         m.cluster.oracle().epoch().number() == 1 && !is_owner(m, node)) {
@@ -92,6 +103,7 @@ Callback<> lose(Mayhem& m, const std::string& node, Loss loss) {
       old ? hosts.restore(node, old) : hosts.wipe(node);
       hosts.start(node);
     }
+    if (m.random.chance(0.25)) put_etcd_back(m, epoch, etcd);
     bring_back();
     m.cluster.oracle().ownership().pester(node);
   };
@@ -129,9 +141,33 @@ void order_move(Mayhem& m) {
   });
 }
 
+Status run_move(Mayhem& m, admin::Desk& desk, const admin::MoveWish& wish) {
+  auto plan = admin::plan_move(desk, m.cluster.source(), wish);
+  TRY(plan);
+  auto expect_refusals = [&](const auto&...) {
+    for (const admin::Move& move : plan->moves)
+      m.cluster.oracle().ownership().expect_move(move.shard);
+    return Status{};
+  };
+  TRY(expect_refusals());
+  return admin::carry_out(desk, *plan,
+                          {[&](const std::string& step) { desk.say(step); }, expect_refusals});
+}
+
+void move(Mayhem& m) {
+  const std::string name = m.random.chance(0.5)
+                               ? any_owner(m)
+                               : m.random.pick(m.cluster.hosts().parts()).second.database();
+  m.chores.begin([&m, wish = admin::MoveWish{.names = {name}, .is_homeward = m.random.chance(0.3)}](
+                     Chore& chore) {
+    std::ignore = chore.attempt("move", [&](admin::Desk& desk) { return run_move(m, desk, wish); });
+  });
+}
+
 constexpr auto kStrikes = std::to_array<Strike>({
     {"lose-host", 1, lose_host},
-    {"order-move", 2, order_move},
+    {"order-move", 1, order_move},
+    {"move", 1, move},
 });
 
 }  // namespace
@@ -161,6 +197,27 @@ Status survive_a_lost_host(Mayhem& m) {
   m.undo(m.random.between(0s, 5s), std::move(bring_back));
   cluster.traffic().start(draw_load(m.random));
   return {};
+}
+
+Status move_all_home(Mayhem& m, Chore& chore) {
+  const config::Config held = m.cluster.hosts().held_config(m.cluster.source());
+  admin::Desk desk(m.cluster.console(m.cluster.source()).env(), held, chore.awaiter(),
+                   [&m](const std::string& line) { m.say(line); });
+  return run_move(m, desk, {.names = held.nodes_of(m.cluster.source()), .is_homeward = true});
+}
+
+void move_back_and_forth(Mayhem& m) {
+  auto is_ready = [&m] {
+    const admin::SiteStatus& status = m.cluster.console(m.cluster.source()).status();
+    return !m.has_lost_host && status.state == admin::State::kStreaming &&
+           std::ranges::all_of(status.local_copies,
+                               [](const auto& copy) { return copy.second.obstacle().empty(); });
+  };
+  for (int rounds = m.random.one_of({2, 3, 5}); rounds > 0; --rounds) {
+    std::ignore = m.cluster.await("", is_ready, 10s);
+    m.strike(m.random.pick(kStrikes));
+    m.cluster.run_for(m.random.between(500ms, 2s));
+  }
 }
 
 Ambush::Ambush(Mayhem& m) : m_(m) {
@@ -213,11 +270,7 @@ void Ambush::spring(const std::string& shard) {
 
 void Ambush::roll_back_etcd() {
   const std::uint64_t epoch = m_.cluster.oracle().epoch().number();
-  if (snapshots_[epoch].empty() || !m_.handover.is_done()) return;
-  const fake::Etcd::Snapshot& old = m_.random.pick(snapshots_[epoch]);
-  m_.say("etcd goes back");
-  m_.rolled_back_etcds.insert(m_.cluster.source());
-  m_.cluster.world().etcd(m_.cluster.source()).roll_back(old);
+  if (!snapshots_[epoch].empty()) put_etcd_back(m_, epoch, m_.random.pick(snapshots_[epoch]));
 }
 
 }  // namespace tidemark::simulator

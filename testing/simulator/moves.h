@@ -11,6 +11,9 @@ void fit_for_moves(Shape& shape, fake::Random& random);
 std::span<const Strike> all_moves();
 // A host of a healthy group is lost, nobody acts, and its shards must be served again in time.
 Status survive_a_lost_host(Mayhem& m);
+Status move_all_home(Mayhem& m, Chore& chore);
+// Some handovers in a row, each once the last has settled.
+void move_back_and_forth(Mayhem& m);
 
 // Watches the shards' keys, and keeps etcd's content from around each change for rolling it back.
 class Ambush {

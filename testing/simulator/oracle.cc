@@ -173,8 +173,12 @@ std::optional<Image> Oracle::promoted_image(const wire::Epoch& epoch,
 }
 
 std::string Oracle::last_server(std::uint64_t epoch, const std::string& part) const {
-  const auto& parts = epochs_.at(epoch).parts;
-  return parts.contains(part) ? parts.at(part).node : "";
+  const EpochLog& log = epochs_.at(epoch);
+  if (!log.parts.contains(part)) return "";
+  const std::string& node = log.parts.at(part).node;
+  const wire::Owner& heir = wire::last_move(log.epoch, hosts_.parts().at(part).shard);
+  const bool has_handed_it_over = heir.number() != 0 && heir.node() != node;
+  return has_handed_it_over ? "" : node;
 }
 
 void Oracle::check_salvage(const wire::Epoch& epoch, const std::string& part, const Image& image) {

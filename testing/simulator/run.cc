@@ -95,7 +95,8 @@ class Run {
     std::vector<const Strike*> mixed = strikes;
     const std::size_t stress = strikes.size() / random_.one_of({1, 3, 9}) + 1;
     for (const Strike& move : all_moves()) mixed.insert(mixed.end(), stress * move.weight, &move);
-    for (int rounds = random_.one_of({1, 2, 3}); rounds > 0; --rounds) wreak(mixed);
+    if (random_.chance(0.7)) move_back_and_forth(mayhem_);
+    for (int rounds = random_.one_of({1, 1, 2}); rounds > 0; --rounds) wreak(mixed);
   }
 
   Status recover() {

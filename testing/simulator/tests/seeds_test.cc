@@ -1,12 +1,14 @@
 // The quick fixed set. A seed means another run once the product changes, so each fault that a
 // seed found also has a named scenario.
 #include "simulator/expect.h"
+#include "simulator/moves.h"
 #include "simulator/run.h"
 
 namespace tidemark::simulator {
 namespace {
 
 constexpr int kSeedsInABlock = 25;
+constexpr int kMovingSeedsInABlock = 10;
 
 class Seeds : public testing::TestWithParam<int> {};
 
@@ -21,6 +23,20 @@ TEST_P(Seeds, KeepEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Quick, Seeds, testing::Range(1, 200, kSeedsInABlock));
+
+class MovingSeeds : public testing::TestWithParam<int> {};
+
+TEST_P(MovingSeeds, KeepEveryPromise) {
+  std::uint64_t changes_of_owner = 0;
+  for (int seed = GetParam(); seed < GetParam() + kMovingSeedsInABlock; ++seed) {
+    const RunOutcome outcome = run_seed(seed, {std::string(kMoves)});
+    EXPECT_OK(outcome.verdict) << "seed " << seed;
+    changes_of_owner += outcome.changes_of_owner;
+  }
+  EXPECT_GT(changes_of_owner, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Quick, MovingSeeds, testing::Range(1, 20, kMovingSeedsInABlock));
 
 TEST(Replay, ASeedGivesTheSameRunAgain) {
   for (int seed = 1; seed <= 8; ++seed) {
