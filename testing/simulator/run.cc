@@ -135,6 +135,7 @@ class Run {
       TRY(cluster_.await("a command's end", [&] { return !console.is_busy(); }, 120s));
       if (steps == kMostHandoverSteps) {
         TRY(console.outcome());
+        if (mayhem_.is_restoring) TRY(finish_chores());  // It may wait 30 s for a stand-in.
         return cluster_.await("the handover's end", [&] { return handover.is_done(); });
       }
       std::ignore =
