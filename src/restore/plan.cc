@@ -222,7 +222,7 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
       if (plan.is_from_before_promotion) plan.unsound.insert(volume.name);
     }
   }
-  plan.described_cut = best->image_cut().number();
+  plan.described = *best;
   plan.is_in_step = best->is_in_step();
   *plan.point.mutable_cut() = plan.is_in_step ? best->newest() : best->image_cut();
   plan.cut_position = best->image_source();
@@ -250,8 +250,11 @@ void judge_loss(ShardPlan& plan, const ShardFacts& facts) {
       plan.loses_because += fmt::format(". They can be kept: {} first", mirror::kAdviceToConfirm);
     }
     plan.may_get_better = true;
-  } else if (plan.received > Lsn{custody.end()} && rule_holds("go-on-past-what-was-shipped")) {
-    plan.loses_because = "the standby has unanswered writes of it, which must be taken back";
+  } else {
+    plan.is_final = true;
+    if (plan.received > Lsn{custody.end()} && rule_holds("go-on-past-what-was-shipped")) {
+      plan.loses_because = "the standby has unanswered writes of it, which must be taken back";
+    }
   }
   if (plan.loses_because.empty()) {
     plan.goes_on_at = Lsn{custody.end()};

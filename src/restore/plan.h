@@ -48,7 +48,7 @@ struct ShardPlan {
   bool is_in_step = false;  // Or else the shard is detached, and its image is of an older cut.
   // The volumes that are pulled at an earlier cut, where their database parted, with that cut.
   std::map<std::string, std::uint64_t> parted_at;
-  std::uint64_t described_cut = 0;  // The next two are true of that cut's image.
+  history::proto::State described;  // By `copy`. The next two are true of that image.
   std::set<std::string> unsound;  // Volumes that its image lacks, wholly or in part, or withholds.
   std::vector<config::Volume> volumes;       // With their sizes in that image.
   std::map<std::string, std::string> lives;  // Of the sound ones.
@@ -62,6 +62,7 @@ struct ShardPlan {
   // Of a lost shard.
   std::string loses_because;  // Empty if the cut holds every write that it answered.
   bool may_get_better = false;
+  bool is_final = false;  // Its image ends at its seal, so every later cut has the same.
   mirror::KeyState key;
   wire::Owner owner;
   wire::Position cut_position;

@@ -6,6 +6,7 @@
 #include "base/join.h"
 #include "base/rules.h"
 #include "mirror/etcd_note.h"
+#include "restore/later_cut.h"
 #include "store/block.h"
 
 namespace tidemark::restore {
@@ -17,6 +18,8 @@ constexpr Nanos kTailPatience = 30s;     // The same, once the last writes are k
 constexpr Nanos kPinPatience = 20s;
 constexpr Nanos kServingPatience = 30s;
 constexpr int kMostPins = 5;
+constexpr int kPinsBeforeNotice = 2;
+constexpr Nanos kNotice = 1s;  // Times the tries so far.
 constexpr int kMostPlans = 4;
 constexpr int kPlanAgain = EAGAIN;  // The code of an error that a new plan may get past.
 
@@ -179,7 +182,7 @@ void Restoration::plan_again() {
 }
 
 template <typename Act>
-void Restoration::for_each(Which which, Act act, Step next) {
+void Restoration::for_each(Which which, const Act& act, Step next) {
   std::vector<Part*> chosen;
   for (Part& part : parts_) {
     if (which == Which::kAll || part.plan.is_lost == (which == Which::kLost)) {
@@ -202,7 +205,12 @@ void Restoration::pin() {
   for (const ShardPlan& shard : plan_.shards) {
     if (shard.is_in_step && shard.point.cut().number() > cut_.number()) cut_ = shard.point.cut();
   }
-  auto pin_part = [this](Part& part, const auto& done) {
+  // Copies whose images keep moving agree only on a cut that is still to come.
+  wire::CutName wanted = cut_;
+  if (pins_ >= kPinsBeforeNotice && may_follow_the_cuts()) {
+    wanted.set_time_ns(wanted.time_ns() + (kNotice * pins_).count());
+  }
+  auto pin_part = [this, wanted](Part& part, const auto& done) {
     if (part.pull.lines().empty()) return done(Status{});
     history::proto::Request request;
     history::proto::Pin& pin = *request.mutable_pin();
@@ -211,7 +219,7 @@ void Restoration::pin() {
     if ((part.uses_both_copies || pin.with_partings()) && part.plan.is_in_step) {
       *pin.mutable_not_before() = part.plan.point.cut();
     }
-    if (needs_common_cut(part.plan)) *pin.mutable_not_before() = cut_;
+    if (needs_common_cut(part.plan)) *pin.mutable_not_before() = wanted;
     auto on_pinned = [&part, done](const history::Answers& answers) {
       if (const Status pinned = history::check_all(answers); !pinned) return done(pinned);
       for (const auto& answer : answers) {
@@ -230,7 +238,47 @@ void Restoration::pin() {
     };
     history::ask_all(part.pull.lines(), request, kPinPatience, on_pinned);
   };
-  for_each(Which::kAll, pin_part, &Restoration::check_pins);
+  for_each(Which::kAll, pin_part, &Restoration::describe_views);
+}
+
+bool Restoration::may_follow_the_cuts() const {
+  return std::ranges::all_of(plan_.shards, [this](const ShardPlan& shard) {
+    return !needs_common_cut(shard) || may_take_a_later_cut(shard);
+  });
+}
+
+// A pin that had to wait is answered before the copy takes the new image, so each is asked again.
+void Restoration::describe_views() {
+  const bool have_moved = std::ranges::any_of(plan_.shards, [this](const ShardPlan& shard) {
+    return needs_common_cut(shard) &&
+           shard.point.cut().number() != shard.described.image_cut().number();
+  });
+  if (!have_moved || !may_follow_the_cuts()) return check_pins();
+  auto describe = [](Part& part, const auto& done) {
+    part.views.clear();
+    if (part.pull.lines().empty()) return done(Status{});
+    history::ask_all(part.pull.lines(), {}, kPinPatience, [&part, done](history::Answers answers) {
+      for (auto& answer : answers) {
+        if (answer) part.views.push_back(std::move(answer->reply));
+      }
+      done(history::check_all(answers));
+    });
+  };
+  for_each(Which::kAll, describe, &Restoration::follow_the_cuts);
+}
+
+void Restoration::follow_the_cuts() {
+  std::vector<Pinned> pinned;
+  for (const Part& part : parts_) {
+    if (needs_common_cut(part.plan)) pinned.push_back({part.plan, part.views});
+  }
+  const auto cut = later_cut(cut_, pinned);
+  for (Part& part : parts_) {
+    if (!cut || !needs_common_cut(part.plan)) continue;
+    *part.plan.described.mutable_image_cut() = *part.plan.point.mutable_cut() = cut_ = *cut;
+    part.oldest_view = cut->number();
+  }
+  check_pins();
 }
 
 void Restoration::check_pins() {
@@ -241,8 +289,8 @@ void Restoration::check_pins() {
     const bool is_sealed = part.plan.is_lost && part.plan.loses_because.empty();
     const std::uint64_t wanted = is_common ? cut_.number() : part.planned_cut;
     // A later cut may have other volumes, or other sizes.
-    const bool is_outdated =
-        !is_sealed && newest != part.plan.described_cut && rule_holds("plan-for-the-pinned-cut");
+    const bool is_outdated = !is_sealed && newest != part.plan.described.image_cut().number() &&
+                             rule_holds("plan-for-the-pinned-cut");
     const bool is_pinned =
         (is_sealed && !is_common) || (part.oldest_view == wanted && newest == wanted);
     if (is_pinned && !is_outdated) continue;

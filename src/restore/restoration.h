@@ -44,6 +44,7 @@ class Restoration {
     std::uint64_t planned_cut;
     bool uses_both_copies;
     std::uint64_t oldest_view = 0;  // The plan has the newest.
+    std::vector<history::proto::Reply> views;
   };
   using Step = void (Restoration::*)();
   enum class Which { kLost, kPartners, kAll };
@@ -53,6 +54,9 @@ class Restoration {
   void plan_again();
   bool is_worth_waiting(const Plan& plan, const Facts& facts);
   void pin();
+  bool may_follow_the_cuts() const;
+  void describe_views();
+  void follow_the_cuts();
   void check_pins();
   bool needs_common_cut(const ShardPlan& shard) const;
   void abandon();
@@ -70,7 +74,7 @@ class Restoration {
   auto then(std::size_t count, Step next);
   // Calls act(part, done) for those parts, and then takes the next step.
   template <typename Act>
-  void for_each(Which which, Act act, Step next);
+  void for_each(Which which, const Act& act, Step next);
 
   env::Env env_;
   const config::Config& config_;

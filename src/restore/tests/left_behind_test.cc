@@ -26,22 +26,13 @@ class LeftBehind : public testing::Test {
     rig.run_for(2s);
   }
   void kill(const std::string& node) { rig.cluster().machine(node).kill(); }
-  Result<Bytes> read(const std::string& volume) { return read(rig.open(volume)); }
-  Result<Bytes> read(const Result<std::shared_ptr<nbd::Export>>& opened) {
-    TRY(opened);
-    std::optional<Result<Bytes>> data;
-    (*opened)->read(0, (*opened)->size(),
-                    [&](Result<Bytes> content) { data = std::move(content); });
-    TRY(rig.await("a read", [&] { return data.has_value(); }));
-    return *data;
-  }
   // From here on only west-0 has the last writes of east-3, which is lost.
   void lose_a_host_while_a_copy_is_away() {
     kill("west-1");
     rig.run_for(8s);
     rig.stop_clients();
     rig.run_for(1s);
-    last = read("s3.data").value();
+    last = rig.read("s3.data").value();
     rig.lose_disk("east-3");
   }
   void expect_the_restore_to_wait_for_west_0() {
@@ -52,7 +43,7 @@ class LeftBehind : public testing::Test {
     rig.hosts().start("west-0");
     rig.run_for(3s);
     ASSERT_OK(rig.restore(true));
-    EXPECT_TRUE(read("s3.data") == last);
+    EXPECT_TRUE(rig.read("s3.data") == last);
   }
 
   Rig rig{1, config::Mirrors::kOff};
@@ -84,12 +75,12 @@ TEST_F(LeftBehind, OneCopyWithTheShardsLastCutWillDo) {
   await_left_behind(1);
   rig.stop_clients();
   rig.run_for(1s);
-  last = read("s3.data").value();
+  last = rig.read("s3.data").value();
   rig.lose_disk("east-3");
   await_left_behind(2);
   kill("west-0");
   ASSERT_OK(rig.restore(true));
-  EXPECT_TRUE(read("s3.data") == last);
+  EXPECT_TRUE(rig.read("s3.data") == last);
 }
 
 // The standby then has the only image of s3.
@@ -99,7 +90,7 @@ class Outsider : public LeftBehind, public testing::WithParamInterface<bool> {
     ASSERT_NO_FATAL_FAILURE(LeftBehind::SetUp());
     rig.stop_clients();
     rig.run_for(1s);
-    last = read("s3.data").value();
+    last = rig.read("s3.data").value();
     rig.hosts().wipe("east-3");
     await_left_behind(1);
     admin::Desk desk = rig.cluster().desk();
@@ -132,7 +123,7 @@ class Outsider : public LeftBehind, public testing::WithParamInterface<bool> {
     return node::ShardDisk::folder_of(rig.cluster().config().nodes.at(node), "s3");
   }
   Bytes withheld_on(const std::string& node) {
-    return read(rig.hosts().node(node)->open("s3.data@stale")).value_or("");
+    return rig.read(rig.hosts().node(node)->open("s3.data@stale")).value_or("");
   }
   Bytes set_aside_on(const std::string& node) {
     const auto file = rig.cluster().machine(node).disk().open(
@@ -155,7 +146,7 @@ TEST_P(Outsider, ItsImageOutlastsEachOfTheStandbysDisks) {
   rig.hosts().start("east-3");
   rig.run_for(6s);
   ASSERT_OK(rig.restore(true));
-  EXPECT_TRUE(read("s3.data") == last);
+  EXPECT_TRUE(rig.read("s3.data") == last);
 }
 
 TEST_P(Outsider, APromotionLeavesItToTheSilentCopyIfTheOtherIsBlank) {
@@ -201,16 +192,16 @@ TEST_F(LeftBehind, ALostShardThatCouldLoseNothingGoesBackWithItsDatabase) {
   await_left_behind(1);
   rig.stop_clients();
   const Contents at_cut = rig.committed().value();
-  ASSERT_FALSE(read("s2.data") == at_cut.at("s2.data"));
-  const Bytes log = read("s2.log").value();
+  ASSERT_FALSE(rig.read("s2.data") == at_cut.at("s2.data"));
+  const Bytes log = rig.read("s2.log").value();
   rig.hosts().stop("east-2");
   rig.run_for(3s);
   rig.lose_disk("east-2");
   rig.lose_disk("east-1");
   ASSERT_OK(rig.restore(true));
-  EXPECT_TRUE(read("s1.log") == at_cut.at("s1.log"));
-  EXPECT_TRUE(read("s2.data") == at_cut.at("s2.data"));
-  EXPECT_TRUE(read("s2.log") == log);
+  EXPECT_TRUE(rig.read("s1.log") == at_cut.at("s1.log"));
+  EXPECT_TRUE(rig.read("s2.data") == at_cut.at("s2.data"));
+  EXPECT_TRUE(rig.read("s2.log") == log);
   EXPECT_OK(rig.await_equal_sites());
 }
 

@@ -115,6 +115,14 @@ Result<std::shared_ptr<nbd::Export>> Rig::open(const std::string& volume) {
   return node->open(volume);
 }
 
+Result<Bytes> Rig::read(const Result<std::shared_ptr<nbd::Export>>& opened) {
+  TRY(opened);
+  std::optional<Result<Bytes>> data;
+  (*opened)->read(0, (*opened)->size(), [&](Result<Bytes> content) { data = std::move(content); });
+  TRY(await("a read", [&] { return data.has_value(); }));
+  return *data;
+}
+
 Result<Contents> Rig::served() {
   Contents contents;
   for (const auto& [name, shard] : cluster_.config().shards) {

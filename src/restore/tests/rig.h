@@ -54,6 +54,8 @@ class Rig {
   std::uint64_t moved_bytes() const { return moved_bytes_; }
 
   Result<std::shared_ptr<nbd::Export>> open(const std::string& volume);
+  Result<Bytes> read(const Result<std::shared_ptr<nbd::Export>>& opened);  // All of it.
+  Result<Bytes> read(const std::string& volume) { return read(open(volume)); }
   Result<Contents> served();  // By the source.
   // At the committed cut, from disk. Fails if copies differ, or none holds a shard.
   Result<Contents> committed();
