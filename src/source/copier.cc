@@ -13,6 +13,10 @@ namespace {
 // Together these keep it under 64 MiB a second.
 constexpr std::uint64_t kStepBytes = 128 * kKiB;
 constexpr Nanos kStepDelay = 2ms;
+// So that a slow disk's reads and syncs do not set the pace.
+constexpr std::uint64_t kCachingBytes = 1 * kMiB;  // In one read.
+constexpr std::uint64_t kCachedAheadBytes = 3 * kMiB;
+constexpr std::size_t kMostUnanswered = 12;
 constexpr Nanos kBacklogDelay = 20ms;
 constexpr Nanos kRetryDelay = 1s;
 constexpr std::uint64_t kLookAheadBytes = 4 * kGiB;
@@ -56,8 +60,10 @@ class Copier::Watched : public ForwardingExport {
     const std::uint64_t number = ++writes_->last_number;
     writes_->open[number] = range;
     if (writes_->noted) writes_->noted->push_back(range);
-    return [writes = writes_, number, done = std::move(done)](Status written) mutable {
-      if (written || written.error().code == EINVAL) writes->open.erase(number);  // Or refused.
+    return [writes = writes_, number, range, done = std::move(done)](Status written) mutable {
+      const bool is_refused = !written && written.error().code == EINVAL;
+      if (written || is_refused) writes->open.erase(number);
+      if (is_refused) writes->refused_from = std::min(writes->refused_from, range.offset);
       done(std::move(written));
     };
   }
@@ -85,20 +91,29 @@ void Copier::widen(std::shared_ptr<nbd::Export> volume) {
   if (std::exchange(is_at_end_, false)) timer_->set(0ns);
 }
 
-void Copier::step() {
+void Copier::report() {
   const bool is_journaled = writes_->open.empty() || writes_->open.begin()->first > relied_on_;
-  if (!is_journaled) return timer_->set(kStepDelay);
-  if (at_ >= volume_->size() || at_ - reported_ >= kReportBytes) {
-    return volume_->flush(lifetime_.guard([this](const Status& flushed) {
-      if (!flushed) return try_again();
-      is_at_end_ = at_ >= volume_->size();
-      if (!is_at_end_) timer_->set(0ns);
-      events_.on_copied(reported_ = at_);
-    }));
-  }
+  if (!is_journaled || !unanswered_.empty()) return timer_->set(kStepDelay);
+  volume_->flush(lifetime_.guard([this](const Status& flushed) {
+    if (!flushed) return try_again();
+    is_at_end_ = at_ >= volume_->size();
+    if (!is_at_end_) timer_->set(0ns);
+    events_.on_copied(reported_ = at_);
+  }));
+}
+
+void Copier::step() {
+  const std::uint64_t refused =
+      std::max(writes_->refused_from / kStepBytes * kStepBytes, reported_);
+  if (refused < at_ && !unanswered_.empty()) return timer_->set(kStepDelay);
+  at_ = std::min(at_, refused);
+  writes_->refused_from = UINT64_MAX;
+  if (at_ >= volume_->size() || at_ - reported_ >= kReportBytes) return report();
+  if (unanswered_.size() >= kMostUnanswered) return timer_->set(kStepDelay);
   if (!events_.may_go_on()) return timer_->set(kBacklogDelay);
   writes_->noted.emplace();
   for (const auto& [number, range] : writes_->open) writes_->noted->push_back(range);
+  if (at_ < data_end_) return read();
   volume_->block_status(at_, std::min(kLookAheadBytes, volume_->size() - at_),
                         lifetime_.guard([this](const Result<std::vector<nbd::Run>>& runs) {
                           runs ? on_run(runs->front()) : try_again();
@@ -108,7 +123,17 @@ void Copier::step() {
 // A hole is sent too, since the standby's file may have held something else.
 void Copier::on_run(const nbd::Run& run) {
   if (run.is_hole) return rewrite({at_, run.length}, {});
-  const auto length = static_cast<std::uint32_t>(std::min(run.length, kStepBytes));
+  data_end_ = at_ + run.length;
+  read();
+}
+
+void Copier::read() {
+  const auto length = static_cast<std::uint32_t>(std::min(data_end_ - at_, kStepBytes));
+  for (cached_end_ = std::max(cached_end_, at_ + length);
+       cached_end_ + kCachingBytes <= std::min(data_end_, at_ + kCachedAheadBytes);
+       cached_end_ += kCachingBytes) {
+    events_.read_marking({cached_end_, kCachingBytes}, [](const Result<Bytes>&) {});
+  }
   const auto on_read = lifetime_.guard([this](const Result<Bytes>& data) {
     data && !is_condemned(id_, at_, *data) ? rewrite({at_, data->size()}, *data) : try_again();
   });
@@ -123,30 +148,30 @@ void Copier::rewrite(env::Range range, ByteView data) {
   std::vector<env::Range> taken = *std::exchange(writes_->noted, std::nullopt);
   if (!rule_holds("copy-around-new-writes")) taken.clear();
   relied_on_ = writes_->last_number;
-  step_end_ = range.offset + range.length;
-  taken.push_back({step_end_, 0});
+  at_ = range.offset + range.length;
+  taken.push_back({at_, 0});
   std::ranges::sort(taken, {}, &env::Range::offset);
-  unanswered_ = 1;
+  timer_->set(kStepDelay);
   std::uint64_t from = range.offset;
   for (const env::Range& next : taken) {
-    if (const std::uint64_t to = std::min(next.offset, step_end_); from < to) {
-      ++unanswered_;
-      auto done = lifetime_.guard([this](const Status& written) { on_rewritten(written); });
+    if (const std::uint64_t to = std::min(next.offset, at_); from < to) {
+      unanswered_.insert(from);
+      auto done = lifetime_.guard([this, from](const Status& written) {
+        if (!written) return try_again();
+        unanswered_.erase(from);
+      });
       data.empty() ? volume_->zero(from, to - from, false, done)
                    : volume_->write(from, data.substr(from - range.offset, to - from), false, done);
     }
     from = std::max(from, next.offset + next.length);
   }
-  on_rewritten({});
 }
 
-void Copier::on_rewritten(const Status& written) {
-  if (!written) step_end_ = at_;
-  if (--unanswered_ > 0) return;
-  timer_->set(std::exchange(at_, step_end_) == step_end_ ? kRetryDelay : kStepDelay);
-}
-
+// From the first write that is not known to be journaled.
 void Copier::try_again() {
+  lifetime_.renew();
+  if (!unanswered_.empty()) at_ = *unanswered_.begin();
+  unanswered_.clear();
   writes_->noted.reset();
   timer_->set(kRetryDelay);
 }

@@ -7,6 +7,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "base/ids.h"
@@ -20,7 +21,8 @@ class Copier {
   struct Events {
     std::move_only_function<bool()> may_go_on;  // False while it would add to a backlog.
     Callback<std::uint64_t> on_copied;  // All before this is durably journaled. May destroy this.
-    Callback<env::Range, Callback<Result<Bytes>>> read_marking;  // After a bad block failed a read.
+    // After a bad block failed a read, and to bring what follows into the cache.
+    Callback<env::Range, Callback<Result<Bytes>>> read_marking;
   };
 
   Copier(env::Env env, VolumeId id, std::shared_ptr<nbd::Export> volume, std::uint64_t from,
@@ -36,14 +38,16 @@ class Copier {
   struct Writes {
     std::map<std::uint64_t, env::Range> open;  // Not yet answered, by number.
     std::uint64_t last_number = 0;
+    std::uint64_t refused_from = UINT64_MAX;  // It may have been left alone, so the copy goes back.
     std::optional<std::vector<env::Range>> noted;  // While it reads: all that were open meanwhile.
   };
 
   void step();
+  void report();
   void on_run(const nbd::Run& run);
+  void read();
   // Empty `data` stands for zeroes.
   void rewrite(env::Range range, ByteView data);
-  void on_rewritten(const Status& written);
   void try_again();
 
   VolumeId id_;
@@ -53,8 +57,9 @@ class Copier {
   Events events_;
   std::shared_ptr<Writes> writes_ = std::make_shared<Writes>();
   std::uint64_t relied_on_ = 0;  // The last of the clients' writes that may have been left alone.
-  std::uint64_t step_end_ = 0;
-  std::size_t unanswered_ = 0;
+  std::uint64_t data_end_ = 0;   // Up to here it does not look for holes.
+  std::uint64_t cached_end_ = 0;
+  std::set<std::uint64_t> unanswered_;  // The offsets of its own writes.
   bool is_at_end_ = false;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;

@@ -28,8 +28,14 @@ class SlowVolume : public nbd::Export {
     });
   }
   void write(std::uint64_t offset, ByteView data, bool, Callback<Status> done) override {
+    if (offset == fails_once_at) {
+      fails_once_at.reset();
+      return world_.after(write_time, [done = std::move(done)]() mutable {
+        done(std::unexpected(Error{"refused", EINVAL}));
+      });
+    }
     // The extra nanoseconds keep the writes in order.
-    world_.after(2ms + Nanos(++writes_),
+    world_.after(write_time + Nanos(++writes_),
                  [this, offset, copy = Bytes(data), done = std::move(done)]() mutable {
                    content.replace(offset, copy.size(), copy);
                    standby.replace(offset, copy.size(), copy);
@@ -49,6 +55,8 @@ class SlowVolume : public nbd::Export {
   }
 
   std::uint64_t lost_bytes = 0;  // The first ones count as lost, whatever they hold.
+  Nanos write_time = 2ms;
+  std::optional<std::uint64_t> fails_once_at;
   Bytes content;
   Bytes standby = Bytes(kSize, 'x');
 
@@ -103,6 +111,32 @@ TEST(Copier, SendsEveryByteAndUndoesNoWrite) {
   world.run_for(10ms);
   EXPECT_TRUE(volume->content == expected);
   EXPECT_TRUE(volume->standby == expected);
+}
+
+// Gives how long it took to report the whole volume, which the standby must then have.
+Nanos time_to_copy(std::optional<std::uint64_t> fails_once_at, bool for_a_client = false) {
+  fake::World world;
+  const auto volume = std::make_shared<SlowVolume>(world);
+  volume->write_time = 100ms;
+  volume->fails_once_at = fails_once_at;
+  bool is_copied = false;
+  const Nanos began = world.now();
+  Copier copier(world.add_machine("node", "east").env(), kVolume, volume, 0,
+                {[] { return true; }, [&](std::uint64_t offset) { is_copied = offset == kSize; }});
+  if (for_a_client) copier.watched()->write(*fails_once_at, "bad", false, [](const Status&) {});
+  EXPECT_TRUE(world.run_until([&] { return is_copied; }));
+  EXPECT_TRUE(volume->standby == volume->content);
+  return world.now() - began;
+}
+
+TEST(Copier, DoesNotWaitForEachSync) { EXPECT_LT(time_to_copy({}), 200ms); }
+
+TEST(Copier, GoesBackToAWriteThatFailedAfterLaterOnesBegan) {
+  EXPECT_GT(time_to_copy(128 * kKiB), 1s);
+}
+
+TEST(Copier, CopiesWhatItLeftToAWriteThatWasThenRefused) {
+  EXPECT_LT(time_to_copy(1000, true), 1s);
 }
 
 }  // namespace
