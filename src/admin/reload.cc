@@ -5,6 +5,7 @@
 
 #include "admin/best_copies.h"
 #include "admin/orders.h"
+#include "admin/reload_turns.h"
 #include "group/lines.h"
 #include "wire/etcd_stall.h"
 #include "wire/members.h"
@@ -273,9 +274,12 @@ class Reload {
         earlier.push_back(*accepted_.edition);
       }
     }
+    std::set<Bytes> seen;
     for (const auto& [node, reply] : held_) {
       serial = std::max(serial, reply.version().serial());
-      if (site_of(node) == source_) earlier.push_back(reply.edition());
+      if (site_of(node) == source_ && seen.insert(reply.edition().SerializeAsString()).second) {
+        earlier.push_back(reply.edition());
+      }
     }
     Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
     TRY(unchanged(group::add_warrant(desk_.env().network, edition)));
@@ -315,12 +319,10 @@ class Reload {
   Status hand_out(const std::string& site, const Edition& edition) {
     if (before_[site].nodes.empty()) return {};
     desk_.say(fmt::format("Handing config {} to site {}.", edition.version().serial(), site));
-    // If both copies of a shard are opened again at once, neither knows what the other lacks.
-    std::vector<std::vector<std::string>> turns;
-    for (const auto& [node, answer] : before_[site].nodes) {
-      if (turns.empty() || site == standby_) turns.emplace_back();
-      turns.back().push_back(node);
-    }
+    const auto all = std::views::keys(before_[site].nodes);
+    const auto turns = site == standby_
+                           ? reload_turns(config_, before_[site])
+                           : std::vector(1, std::vector<std::string>(all.begin(), all.end()));
     for (const std::vector<std::string>& nodes : turns) {
       if (const Status handed = hand(nodes, edition); !handed) {
         if (desk_.ask(site).highest.epoch().number() > epoch_) return overtaken();
