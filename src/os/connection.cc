@@ -78,7 +78,7 @@ void Connection::shake_hands() {
   auto step = [&tls = *tls_, alive = std::weak_ptr(alive_)] {
     return alive.expired() ? Result<bool>(false) : tls.shake_hands();
   };
-  lend(*transport_.handshakes, true, step,
+  lend(transport_.handshakes, true, step,
        [this](const Result<bool>& is_done) { on_handshake_step(is_done); });
 }
 

@@ -27,7 +27,7 @@ struct Transport {
   std::string group;
   TlsIdentity identity;
   env::Crew crew;
-  std::unique_ptr<env::Worker> handshakes;  // One takes a millisecond, and callers come in crowds.
+  env::Crew handshakes;  // One takes a millisecond, and callers come in crowds.
   Nanos greeting_limit;  // From the start of a connection to the peer's first frame.
   Introducer* introducer = nullptr;
   Beats beats;

@@ -16,7 +16,8 @@ namespace {
 
 using Acceptor = Callback<std::unique_ptr<env::Channel>>;
 
-constexpr std::size_t kTlsThreads = 4;  // Each moves over 1 GB a second.
+constexpr std::size_t kTlsThreads = 4;                  // Each moves over 1 GB a second.
+constexpr std::size_t kHandshakeThreadsOfACommand = 4;  // It calls every node at once.
 
 // In a process with threads, each doubling of the descriptor table stops the caller for an RCU
 // grace period, some 20 ms. A new leader's callers would double it again and again.
@@ -36,8 +37,9 @@ std::pair<std::string_view, std::string_view> split_version(std::string_view ser
 // Owns each accepted connection until its hello.
 class TlsNetwork final : public env::Network, private Connection::Owner {
  public:
-  TlsNetwork(const config::Config& config, TlsIdentity identity, const env::Clock& clock,
-             Reactor& reactor, NetworkLimits limits, Introducer* introducer)
+  TlsNetwork(const config::Config& config, const std::string& name, TlsIdentity identity,
+             const env::Clock& clock, Reactor& reactor, NetworkLimits limits,
+             Introducer* introducer)
       : config_(config),
         limits_(limits),
         transport_{clock,
@@ -45,7 +47,8 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
                    config.group,
                    std::move(identity),
                    {reactor, "tls", env::Priority::kUrgent, kTlsThreads},
-                   reactor.worker("handshakes", env::Priority::kBackground),
+                   {reactor, "handshakes", env::Priority::kBackground,
+                    config.nodes.contains(name) ? 1 : kHandshakeThreadsOfACommand},
                    limits.greeting,
                    introducer} {}
 
@@ -185,8 +188,8 @@ Result<std::unique_ptr<env::Network>> make_network(const config::Config& config,
                                                    NetworkLimits limits, Introducer* introducer) {
   auto tls = TlsIdentity::load(config.tls_dir, identity);
   TRY(tls);
-  auto network =
-      std::make_unique<TlsNetwork>(config, std::move(*tls), clock, reactor, limits, introducer);
+  auto network = std::make_unique<TlsNetwork>(config, identity, std::move(*tls), clock, reactor,
+                                              limits, introducer);
   if (const auto node = config.nodes.find(identity); node != config.nodes.end()) {
     TRY(network->open_port(node->second.address));
   }
