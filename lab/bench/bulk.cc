@@ -25,6 +25,7 @@ const std::string kVolume = "db000.data";
 
 struct Plan {
   Nanos disk = 5ms;
+  bool is_in_memory = false;
   std::uint64_t pages = 20'000;
   std::vector<std::string> rows{"disk",   "copy",    "adopt",   "verify", "quick",
                                 "missed", "rebuild", "restore", "drain",  "past"};
@@ -160,8 +161,16 @@ class Bulk {
     return volume_.check_all(*uri);
   }
 
+  Status make_disks_fast() const {
+    for (const char* node : {"east-0", "west-0", "west-1"}) {
+      TRY(lab::set_sickness(lab_.layout(), members(node).front(), {}));
+    }
+    return {};
+  }
+
   // A copy that is in step may still have some of it in its journal.
   Status check_copies() const {
+    TRY(make_disks_fast());
     for (const char* node : {"west-0", "west-1"}) {
       Status checked;
       TRY(lab::poll_until(kPatience / 10, 500ms, [&]() -> Result<bool> {
@@ -175,9 +184,7 @@ class Bulk {
   Status overwrite() {
     const auto uri = uri_in(examiner_.exports_of(kEast));
     TRY(uri);
-    for (const char* node : {"east-0", "west-0", "west-1"}) {
-      TRY(lab::set_sickness(lab_.layout(), members(node).front(), {}));
-    }
+    TRY(make_disks_fast());
     return volume_.overwrite(*uri, plan_.pages);
   }
 
@@ -318,15 +325,18 @@ Result<Figures> run_bulk(const Setup& setup, const Plan& plan) {
   if (plan.pages > *bytes / FullVolume::kPageBytes)
     return fail("the volume has fewer than --pages");
   Result<Figures> figures;
-  TRY(lab::in_scratch_folder("bench", [&](const lab::Path& dir) -> Status {
-    const auto lab = lab::Lab::create(dir, setup.lab);
-    TRY(lab);
-    TRY(figures = Bulk(*lab, plan, *bytes).measure());
-    return {};
-  }));
-  return Figures{
-      {"method", {{"volume_bytes", *bytes}, {"disk_request_seconds", to_seconds(plan.disk)}}},
-      {"rows", *figures}};
+  TRY(lab::in_scratch_folder(
+      "bench",
+      [&](const lab::Path& dir) -> Status {
+        const auto lab = lab::Lab::create(dir, setup.lab);
+        TRY(lab);
+        TRY(figures = Bulk(*lab, plan, *bytes).measure());
+        return {};
+      },
+      plan.is_in_memory ? kMemory : std::filesystem::temp_directory_path()));
+  Figures method{{"volume_bytes", *bytes}, {"disk_request_seconds", to_seconds(plan.disk)}};
+  if (plan.is_in_memory) method.update({{"files_on", "tmpfs"}, {"node_disks", "none"}});
+  return Figures{{"method", method}, {"rows", *figures}};
 }
 
 }  // namespace
@@ -339,6 +349,10 @@ void add_bulk(CLI::App& bench) {
       .fits_few_cores = true};
   CLI::App& command = add_scenario(
       bench, "bulk", "Each job that reads or moves a whole volume", defaults, [plan](Setup setup) {
+        if (plan->is_in_memory) {
+          setup.lab.file_system.reset();
+          plan->disk = 0ns;
+        }
         if (plan->has("past")) {
           setup.lab.settings.insert(setup.lab.settings.end(),
                                     {"history.window=8min", "history.interval=1s"});
@@ -346,6 +360,7 @@ void add_bulk(CLI::App& bench) {
         return run_bulk(setup, *plan);
       });
   lab::add_duration_option(command, "--disk", plan->disk, "What each request to a disk takes");
+  command.add_flag("--in-memory", plan->is_in_memory, "No disks, so that the stream is the limit");
   command.add_option("--pages", plan->pages, "That a copy misses, or a promotion takes back")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();

@@ -20,6 +20,7 @@ void add_commands(CLI::App& app) {
   add_operations(bench);
   add_handover(bench);
   add_bulk(bench);
+  add_control(bench);
   add_transfer(bench);
   add_codec(bench);
   add_replay(bench);

@@ -20,6 +20,7 @@ void add_promotion(CLI::App& bench);
 void add_operations(CLI::App& bench);
 void add_handover(CLI::App& bench);
 void add_bulk(CLI::App& bench);
+void add_control(CLI::App& bench);
 void add_transfer(CLI::App& bench);
 void add_replay(CLI::App& bench);
 void add_codec(CLI::App& bench);
