@@ -22,6 +22,9 @@ ProgressMeter::Sample ProgressMeter::sample_of(const Answers& answers) const {
   Sample sample{.at = answers.asked_at};
   for (const auto& [node, answer] : answers.nodes) {
     for (const proto::ShardStatus& shard : answer.shards()) {
+      if (const std::uint64_t bytes = shard.blocks().unknown_bytes(); bytes != 0) {
+        sample.bytes_without_checksums[{node, shard.name()}] = bytes;
+      }
       if (!shard.is_connected() || !config_.shards.contains(shard.name())) continue;
       Reading reading{shard.backlog_bytes(), shard.shipped_bytes(), shard.wire_bytes()};
       if (shard.has_compared()) {
@@ -34,6 +37,21 @@ ProgressMeter::Sample ProgressMeter::sample_of(const Answers& answers) const {
     }
   }
   return sample;
+}
+
+std::optional<Nanos> ProgressMeter::checksums_left(const Sample& earlier, const Sample& later) {
+  std::optional<Nanos> longest;
+  for (const auto& [copy, bytes] : later.bytes_without_checksums) {
+    const auto before = earlier.bytes_without_checksums.find(copy);
+    if (before == earlier.bytes_without_checksums.end() || later.at - earlier.at < kLeastGap) {
+      return std::nullopt;
+    }
+    const double rate = difference(before->second, bytes) / to_seconds(later.at - earlier.at);
+    const auto left = time_for(static_cast<double>(bytes), rate);
+    if (!left) return std::nullopt;
+    longest = std::max(longest, left);
+  }
+  return longest;
 }
 
 Progress ProgressMeter::between(const Sample& earlier, const Sample& later) {
@@ -56,7 +74,7 @@ Progress ProgressMeter::between(const Sample& earlier, const Sample& later) {
     compared += before.uncompared_bytes - now.uncompared_bytes;
   }
 
-  Progress progress;
+  Progress progress{.checksums_left = checksums_left(earlier, later)};
   if (comparing > 0) progress.compared = 1 - uncompared / comparing;
   if (!has_pair || later.at - earlier.at < kLeastGap) return progress;
   const double seconds = to_seconds(later.at - earlier.at);
@@ -77,7 +95,11 @@ Progress ProgressMeter::add(const Answers& answers) {
   Sample sample = sample_of(answers);
   while (samples_.size() > 1 && samples_[1].at + kWindow <= sample.at) samples_.pop_front();
   const Progress progress = between(samples_.empty() ? sample : samples_.front(), sample);
-  if (sample.readings.empty()) {
+  // The first readings after a gap have nothing before them to go by.
+  if (!sample.readings.empty() && !samples_.empty() && samples_.back().readings.empty()) {
+    samples_.clear();
+  }
+  if (sample.readings.empty() && sample.bytes_without_checksums.empty()) {
     samples_.clear();
   } else if (samples_.empty() || samples_.back().at + kLeastGap <= sample.at) {
     samples_.push_back(std::move(sample));

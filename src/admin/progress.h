@@ -19,6 +19,7 @@ struct Progress {
   std::optional<Nanos> time_left;    // Only while the backlog shrinks and nothing is compared.
   std::optional<double> compared;    // The share done, of the shards that are comparing checksums.
   std::optional<Nanos> comparing_left;
+  std::optional<Nanos> checksums_left;  // Until the slowest copy of this site has them all.
 };
 
 class ProgressMeter {
@@ -39,9 +40,11 @@ class ProgressMeter {
     Nanos at{};
     // Of connected shards, by node and shard: counters start anew where a shard moves.
     std::map<std::pair<std::string, std::string>, Reading> readings;
+    std::map<std::pair<std::string, std::string>, std::uint64_t> bytes_without_checksums;
   };
 
   Sample sample_of(const Answers& answers) const;
+  static std::optional<Nanos> checksums_left(const Sample& earlier, const Sample& later);
   static Progress between(const Sample& earlier, const Sample& later);
 
   const config::Config& config_;

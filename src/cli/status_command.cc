@@ -1,5 +1,6 @@
 #include <unistd.h>
 
+#include "admin/block_health.h"
 #include "cli/command.h"
 #include "cli/lasting_observer.h"
 #include "cli/reader.h"
@@ -27,6 +28,11 @@ struct StatusOptions {
   bool asks_there(const config::Config& config) const { return !local && config.replicate; }
 };
 
+bool is_worth_a_forecast(const admin::Outlook& outlook) {
+  return outlook.is_behind() ||
+         admin::total_blocks(*outlook.seen.here.answers).unknown_bytes > kGiB;
+}
+
 void print_now(const std::string& text) {
   fmt::print("{}", text);
   std::fflush(stdout);
@@ -46,7 +52,7 @@ class StatusRun {
     ask_here();
     if (is_text) print_now(answer_as_text(outlook(), options_.all));
     if (asks_there_) ask_there();
-    if (!options_.local && !options_.check && outlook().is_behind()) {
+    if (!options_.local && !options_.check && is_worth_a_forecast(outlook())) {
       session_.sleep(kTimeBetweenSamples);
       if (asks_there_) ask_there();
     }

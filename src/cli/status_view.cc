@@ -207,6 +207,9 @@ std::string prospects_as_text(const admin::Outlook& outlook, bool shows_all) {
   if (const std::string progress = describe_progress(outlook); !progress.empty()) {
     text += row("progress", progress);
   }
+  if (const auto left = outlook.seen.here.progress.checksums_left) {
+    text += row("checksums", "about " + config::format_duration(*left) + " left");
+  }
   if (const std::string keeping = describe_keeping(outlook); !keeping.empty()) {
     text += row("older cuts", keeping);
   }
@@ -266,6 +269,7 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
        {"bad_blocks_mended", blocks.mended},
        {"disputed_files", blocks.disputed_files},
        {"bytes_without_checksums", blocks.unknown_bytes},
+       {"checksums_seconds_left", or_null(outlook.seen.here.progress.checksums_left)},
        {"scrub_age_seconds", or_null(blocks.scrub_age)},
        {"catch_up_seconds", or_null(progress.time_left)},
        {"drain_bytes_per_second", or_null(progress.drain_rate)},

@@ -66,6 +66,20 @@ TEST_F(Watching, TimeLeftGoesByTheNetDrainAndNotByWhatIsShipped) {
   EXPECT_FALSE(progress_at(2s).time_left);
 }
 
+TEST_F(Watching, TimeLeftForChecksumsIsTheSlowestCopysAndNeedsNoLink) {
+  const auto lacks = [&](const char* name, std::uint64_t bytes) {
+    Shard& shard = answer(name, 0, 0);
+    shard.set_is_connected(false);
+    shard.mutable_blocks()->set_unknown_bytes(bytes);
+  };
+  lacks("a", 1000);
+  lacks("b", 100);
+  EXPECT_FALSE(progress_at(0s).checksums_left);
+  lacks("a", 500);
+  lacks("b", 90);
+  EXPECT_EQ(progress_at(1s).checksums_left, 9s);
+}
+
 TEST_F(Watching, BacklogOfANodeThatFellSilentOrRestartedIsNotProgress) {
   answer("a", 1000, 1);
   answer("b", 1000, 50);
