@@ -24,6 +24,7 @@ constexpr Nanos kPastCacheTime = 10s;  // After the disk was last behind.
 // records and reads wait for it.
 constexpr Nanos kDrainStepTime = 200ms;
 constexpr std::uint64_t kMostDrainBytes = 32 * kMiB;
+constexpr std::uint64_t kMostShownBytes = 16 * kMiB;  // An observer reads no further ahead.
 constexpr Nanos kRetryPause = 100ms;
 
 std::vector<Record> widened(std::span<const Record> exact, ApplyObserver::Rounding rounding,
@@ -414,14 +415,16 @@ void Applier::start_commit() {
              TRY(entries);
              if (entries->empty()) break;
              std::vector<Record> records;
-             for (const StagedEntry& entry : *entries) {
+             for (std::uint64_t bytes = 0; const StagedEntry& entry : *entries) {
+               bytes += entry.extent().length;
+               if (bytes > kMostShownBytes && !records.empty()) break;
                const auto kind = entry.staged.is_zero() ? RecordKind::kZero : RecordKind::kWrite;
                records.push_back({begin, end, kind, entry.extent()});
              }
              // After a failure, those that come first see this slice again.
              Observers waiting = observers;
              TRY(show(waiting, image, *volumes_, records));
-             shown = entries->back().end();
+             shown = (*entries)[records.size() - 1].end();
              for (const Record& record : records) {
                if (record.kind == RecordKind::kWrite) shown_bytes_ += record.extent.length;
              }

@@ -1,3 +1,4 @@
+#include <numeric>
 #include <set>
 
 #include "store/copying.h"
@@ -70,6 +71,28 @@ TEST(LongRuns, RecordsThatEndInsideBlocksAreJoinedUpToABlocksEdge) {
   rig.cut_power();
   rig.restart();
   EXPECT_TRUE(rig.read({kData, 0, content.size()}) == content);
+}
+
+TEST(LongRuns, StagedOnesAreShownInSlicesThatAnObserverReadsAhead) {
+  struct Counter : ApplyObserver {
+    Status before_apply(Image&, std::span<const Record> records) override {
+      std::uint64_t& bytes = slices.emplace_back();
+      for (const Record& record : records) bytes += record.extent.length;
+      return {};
+    }
+    Status before_checkpoint(Lsn) override { return {}; }
+    std::vector<std::uint64_t> slices;
+  };
+  Rig rig(1, 40 * kMiB);
+  rig.restart();
+  const auto counter = std::make_shared<Counter>();
+  rig.store->add_observer(counter, rig.store->head());
+  for (std::uint64_t at = 0; at < 40 * kMiB; at += 64 * kKiB) {
+    rig.store->set_spill_limit(rig.write(kData, at, pattern(at, 64 * kKiB)));
+  }
+  rig.drain();
+  EXPECT_EQ(std::ranges::max(counter->slices), 16 * kMiB);
+  EXPECT_EQ(std::reduce(counter->slices.begin(), counter->slices.end()), 40 * kMiB);
 }
 
 }  // namespace
