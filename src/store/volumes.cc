@@ -14,9 +14,9 @@ namespace {
 // These two bound memory, and what a start has to read.
 constexpr std::uint64_t kMostWaitingSums = 1U << 18;
 constexpr std::uint64_t kMostIntentBytes = 64 * kMiB;
-constexpr std::uint64_t kMendBatchBytes = 4 * kMiB;
-constexpr int kPlansBeforeABlockIsBad = 20;  // A read that fails may only be passing.
-constexpr std::uint32_t kDoubtedPasses = 2;  // The first may have begun already.
+constexpr std::uint64_t kMendBatchBytes = 16 * kMiB;  // The device idles between batches.
+constexpr int kPlansBeforeABlockIsBad = 20;           // A read that fails may only be passing.
+constexpr std::uint32_t kDoubtedPasses = 2;           // The first may have begun already.
 
 }  // namespace
 
