@@ -152,7 +152,13 @@ Status TreeDigests::find_holes(DigestPage& page) {
 
 Status TreeDigests::fill(DigestPage& page) {
   std::vector<Cover> covers;
+  std::vector<SumRun> newer;  // Than the tree, oldest first.
   const Sum root = volume_.sums().visit_changes([&](const SumRuns& changes) {
+    if (page.level == 1 && rule_holds("compare-what-the-tree-lacks")) {
+      std::ranges::copy(changes.within(page.first, page.first + kSumsInPage),
+                        std::back_inserter(newer));
+      return;
+    }
     covers.emplace_back(page, [&](const Extent& rest) {
       return part_of(page.volume,
                      changes.within(rest.offset / kBlockBytes, rest.end() / kBlockBytes, 1), true);
@@ -169,6 +175,13 @@ Status TreeDigests::fill(DigestPage& page) {
   const bool has_gap = node->entry == kSumLost || (gaps_ != gaps_before && pages_left_ > 0);
   if (has_gap && volume_.sums().root() != root) return fill(page);
   TRY(find_holes(page));
+  // An adopted checksum is of what was just read, so a comparison that follows the scrub need not
+  // read again.
+  for (const auto& [first, end, sum] : newer) {
+    const bool is_sure = sum.is_zeroes() || (sum.has_checksum() && sum.is_adopted());
+    std::fill_n(&page.children[first - page.first], end - first,
+                is_sure ? digest_of_run(sum) : kNoDigest);
+  }
   if (volume_.is_in_doubt() && rule_holds("read-a-doubted-volume")) {
     std::ranges::replace_if(page.children, std::not_fn(&Sum::is_zeroes), kNoDigest);
   }
