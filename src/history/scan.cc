@@ -8,6 +8,7 @@
 namespace tidemark::history {
 namespace {
 constexpr std::uint64_t kGentleTurnBytes = 512 * kKiB;  // A client's write may queue behind these.
+constexpr std::uint64_t kWarmedBytes = 1 * kMiB;        // In one read.
 constexpr Nanos kLongestScan = 2s;
 }  // namespace
 
@@ -18,6 +19,8 @@ struct Scanner::Course {
   std::deque<Extent> started;
   std::uint64_t started_until = 0;
   std::uint64_t data_end = 0;
+  // Filling the cache takes most of the processor time, so the store's readers share that.
+  std::vector<Extent> to_warm;
 
   Status start_reading(View& view, store::Image& image, std::uint64_t bytes) {
     std::vector<Extent> blocks;
@@ -33,7 +36,16 @@ struct Scanner::Course {
       }
       started.push_back(
           {left.volume, started_until, std::min(block_bytes, left.end() - started_until)});
-      started_until = blocks.emplace_back(started.back()).end();
+      const Extent& block = started.back();
+      started_until = block.end();
+      if (started.size() * block_bytes <= 2 * kTurnBytes) {
+        blocks.push_back(block);
+      } else if (to_warm.empty() || to_warm.back().end() != block.offset ||
+                 to_warm.back().length >= kWarmedBytes) {
+        to_warm.push_back(block);
+      } else {
+        to_warm.back().length += block.length;
+      }
     }
     view.prefetch(image, blocks);
     return {};
@@ -108,6 +120,9 @@ void Scanner::on_turn(Result<proto::Digests> digests, Nanos rest) {
   if (!digests) {
     course_.reset();
     return std::exchange(done_, {})(std::move(digests));
+  }
+  for (const Extent& extent : std::exchange(course_->to_warm, {})) {
+    snapshot_->warm(extent, [](const Status&) {});
   }
   has_mended_ = !has_mended_ && !digests->unreadable().empty();
   if (has_mended_) {
