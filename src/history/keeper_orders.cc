@@ -340,7 +340,10 @@ Status Keeper::pin(wire::CallerId id, const proto::Pin& pin, bool is_pledge) {
       store_.imaged() < store_.scheduled() && image_ && Lsn{image_->lsn()} >= store_.scheduled();
   if (awaits_limit) return fail("it is starting");
   if (pin.has_back_to()) return pin_past(id, pin.back_to());
-  if (pin.as_applied() && inbox_ != nullptr) return fail("it is a standby");
+  if (pin.as_applied() && inbox_ != nullptr) {
+    if (inbox_->commitment().takes_cuts) return fail("it is a standby");
+    if (!ship::is_exact(inbox_->durable())) return fail("its local copy is still being made");
+  }
   if (pin.as_applied()) {
     return take_view(id, take_snapshot({}, std::max(store_.scheduled(), past_->earliest())));
   }

@@ -131,6 +131,9 @@ void Inquiry::note_copies(const config::Config& config, const std::string& site)
       continue;
     }
     const history::proto::State& state = answer->reply.state();
+    if (is_local && has_second_copy && !state.second_copy().has_image_cut()) {
+      shard.local_copy = line->node();
+    }
     copy = is_local && line->node() == shard.node
                ? state.second_copy()
                : as_witness(*line, is_local ? state.second_copy() : state, epoch);

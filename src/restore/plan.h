@@ -20,8 +20,9 @@ using Copies = std::map<std::string, Result<history::proto::State>>;
 struct ShardFacts {
   std::string node;  // That is its source. Empty if none says so.
   Standing standing;
-  Copies copies;         // In the other site.
-  Copies second_copies;  // In a promoted source itself.
+  Copies copies;           // In the other site.
+  Copies second_copies;    // In a promoted source itself.
+  std::string local_copy;  // Its node, if that answers. It holds no cut.
   // Nodes of `copies` that say that they are fenced, and by which epoch: they hold no cut of it.
   std::map<std::string, std::uint64_t> fenced_by;
   mirror::KeyState key;

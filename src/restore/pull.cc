@@ -5,6 +5,7 @@
 namespace tidemark::restore {
 namespace {
 constexpr Nanos kPatience = 60s;
+constexpr Nanos kLocalPatience = 5s;
 }  // namespace
 
 Pull::Pull(env::Env env, const SourceLine& source, const std::string& copy,
@@ -23,6 +24,10 @@ Pull::Pull(env::Env env, const SourceLine& source, const std::string& copy,
   }
 }
 
+void Pull::start_from_local_copy(env::Env env, const std::string& node) {
+  if (!copies_.empty() && !node.empty()) local_.emplace(env, copies_.front().shard(), node);
+}
+
 history::Lines Pull::lines() {
   history::Lines lines;
   for (history::Line& line : copies_) lines.push_back(&line);
@@ -32,6 +37,7 @@ history::Lines Pull::lines() {
 void Pull::announce_in(proto::Begin& begin) const {
   begin.set_ticket(request_.send().ticket());
   for (const history::Line& line : copies_) begin.add_senders(line.node());
+  if (local_) begin.add_senders(local_->node());
 }
 
 void Pull::run(Callback<Status> done, bool marks_lost_blocks) {
@@ -39,16 +45,25 @@ void Pull::run(Callback<Status> done, bool marks_lost_blocks) {
   request_.set_marks_lost_blocks(marks_lost_blocks);
   done_ = std::move(done);
   ++meter_.running;
-  ask();
+  if (!local_) return ask();
+  history::proto::Request pin;
+  pin.mutable_pin()->set_as_applied(true);
+  local_->ask(pin, {}, kLocalPatience, [this](const Result<history::Answer>& pinned) {
+    if (!pinned) local_.reset();
+    ask();
+  });
 }
 
 void Pull::ask() {
   request_.mutable_send()->set_rate((meter_.rate + meter_.running - 1) / meter_.running);
-  request_.mutable_send()->set_skips_marks(sending_ != 0);
-  copies_[sending_].ask(request_, {}, kPatience, [this](const Result<history::Answer>& answer) {
+  request_.mutable_send()->set_skips_marks(local_ || sending_ != 0);
+  history::proto::Request request = request_;
+  if (local_) request.set_marks_lost_blocks(true);
+  const Nanos patience = local_ ? kLocalPatience : kPatience;
+  sender().ask(request, {}, patience, [this](const Result<history::Answer>& answer) {
     if (!answer) return finish(std::unexpected(answer.error()));
     if (!answer->reply.has_sent()) {
-      return finish(fail("{} runs an older version: upgrade it", copies_[sending_].node()));
+      return finish(fail("{} runs an older version: upgrade it", sender().node()));
     }
     on_news(answer->reply.sent());
   });
@@ -62,10 +77,13 @@ void Pull::on_news(const history::proto::Sent& sent) {
     return finish(std::unexpected(
         Error{fmt::format("{} cannot read it all, as {}: start the shard's other copy, which may "
                           "have it",
-                          copies_[sending_].node(), sent.unreadable()),
+                          sender().node(), sent.unreadable()),
               store::kBadBlock}));
   }
-  if (sent.is_done()) {
+  if (sent.is_done() && local_) {
+    meter_.progress.passed_bytes -= std::exchange(counted_, {}).passed_bytes();
+    local_.reset();
+  } else if (sent.is_done()) {
     counted_.Clear();
     copies_[sending_].hang_up();
     if (++sending_ == copies_.size()) return finish({});

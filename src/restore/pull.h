@@ -28,6 +28,11 @@ class Pull {
   Pull(env::Env env, const SourceLine& source, const std::string& copy,
        const std::vector<config::Volume>& volumes, Meter& meter, const std::string& spare = "");
 
+  // Most blocks then need not cross the link. What that copy has is at no cut, so `copy` corrects
+  // it.
+  void start_from_local_copy(env::Env env, const std::string& node);
+  bool is_at_local_copy() const { return local_.has_value(); }
+
   history::Lines lines();                       // Each needs a view before run().
   void announce_in(proto::Begin& begin) const;  // The source takes no data that it was not told of.
   void set_twin(std::uint64_t snapshot) { request_.mutable_send()->set_twin(snapshot); }
@@ -37,11 +42,13 @@ class Pull {
   void run(Callback<Status> done, bool marks_lost_blocks = false);
 
  private:
+  history::Line& sender() { return local_ ? *local_ : copies_[sending_]; }
   void ask();
   void on_news(const history::proto::Sent& sent);
   void finish(Status outcome);
 
   Meter& meter_;
+  std::optional<history::Line> local_;  // Until it has sent what it has.
   std::deque<history::Line> copies_;
   std::size_t sending_ = 0;  // Of those.
   history::proto::Request request_;

@@ -136,6 +136,9 @@ Status Restoration::on_facts(Facts facts) {
   plan_ = std::move(*plan);
   for (ShardPlan& shard : plan_.shards) {
     parts_.emplace_back(env_, shard, meter_, lacking_.contains(shard.shard));
+    if (shard.is_lost && !shard.is_second_copy && !begun_.contains(shard.shard)) {
+      parts_.back().pull.start_from_local_copy(env_, facts.at(shard.shard).local_copy);
+    }
   }
   pin();
   return {};
@@ -362,7 +365,11 @@ void Restoration::begin_partners() { for_each(Which::kPartners, kBegin, &Restora
 void Restoration::pull() {
   auto run = [this](Part& part, const auto& done) {
     const bool has_another = !part.plan.other_copy.empty() && !part.uses_both_copies;
-    auto on_pulled = [this, shard = part.plan.shard, has_another, done](Status pulled) {
+    auto on_pulled = [this, &pull = part.pull, shard = part.plan.shard, has_another,
+                      done](Status pulled) {
+      begun_.insert(shard);
+      // Its last writes may still be under way, and would land after the next comparison.
+      if (!pulled && pull.is_at_local_copy()) pulled.error().code = kPlanAgain;
       if (!pulled && pulled.error().code == store::kBadBlock && has_another) {
         lacking_.insert(shard);
         pulled.error().code = kPlanAgain;

@@ -79,6 +79,7 @@ class Restoration {
   env::Env env_;
   const config::Config& config_;
   std::set<std::string> lacking_;  // Shards whose chosen copy has lost a block.
+  std::set<std::string> begun_;    // Shards whose local copy has been tried.
   std::string site_;
   Events events_;
   bool without_standby_;
