@@ -36,4 +36,7 @@ They are from `experiments/backlog/standby.py apply`, which counts from the firs
 - While draining, the applier was on a processor for 60% of the time, and that does not overlap the device's work. A fifth of it was `io_submit`, a seventh page faults
   in fresh buffers, and a tenth the search for marks. Preparing one step while the last is written is the next thing to try.
 - Two of eleven runs with a history were stopped at about twice their usual time, one of them without direct writes. The other was waiting for the commit.
-  Five more, with a watch on that wait, ended normally. The cause is unknown.
+  Five more, with a watch on that wait, ended normally. A [likely cause](bugs/staged-slices-outran-the-read-ahead.md) is mended.
+
+`bench bulk --rows drain,past --pages 100000` later committed 8,500 pages of 4 KiB a second with a history, in one run. Each applier then used 10 to 30% of a core and wrote 7,500 to 15,000 pages a second.
+A step reads its records back, reads the old content, syncs the history, syncs its intents and writes, one after the other, so the device idles for about half of it.

@@ -26,7 +26,6 @@ run on the same four cores, where fio alone read 1,200 MB/s and wrote 520. Times
 | A first copy reads 4 MiB ahead, not 2 | Not timed alone | 55 MB/s | 45 to 56: no gain seen |
 
 With all of them, 2 GiB in a quieter minute gave: an equal seed 130 MB/s, `verify` 224, a rebuilt node 131, a restore 87, a drill 81% of the promoted reads, and `promote --at` 7,300 pages a second.
-The restore and the rebuild read twice the volume, probably because the applier was behind and read its journal back.
 
 ## Wrong guesses, and the limit
 
@@ -38,8 +37,7 @@ Reads were not the only limit. With them in flight, samples of the receiver's ke
 
 A transfer also took the receiver's syncs for a queue on the link, and shrank its window.
 
-**The aim of 80% of the link, 240 MB/s, was not reached here.** Each byte is still written twice, so this device allows 260 MB/s at best. The next step is to let a copy
-that holds no image write its volumes without the journal.
+We took the next limit to be that each byte is written twice. It was [the applier](#what-read-twice-and-what-was-slow).
 
 ## Choices
 
@@ -50,8 +48,6 @@ that holds no image write its volumes without the journal.
 - **`verify` and the scrub yield to writes, not to latency.** That needs no model of the disk, but sees only its own shard.
 - **A verify's place is kept in memory, by every copy.** A copy that restarted may have another disk, so it must be read again. A review found that a run which lacked a copy
   left an older place standing, past a difference that it had reported. Such a run now erases it.
-
-`source::Copier`, for a volume that is added to a running shard, still has one read open.
 
 ## On a quiet machine
 
@@ -66,3 +62,68 @@ that holds no image write its volumes without the journal.
 | MB read after 82 MB were missed | 311 305 296 | 95 169 92 |
 | A drill's reads a second; 5,200 to 5,600 once promoted | 164 163 165 | 4,305 4,927 5,043 |
 | `promote --at`, pages a second | 3,400 3,251 3,399 | 6,157 6,204 5,607 |
+
+With 512 MiB, in MB/s over the whole job:
+
+| | Before | After |
+|---|---|---|
+| First copy | 43 to 48 | 70 to 75 |
+| Rebuilt standby node | 33 | 117 to 125 |
+| Restore | 27 | 58 to 82 |
+| `verify` | | 92 to 107 |
+
+The first three now read 1.7 to 2.5 times the volume, where they had read it once.
+
+## What read twice, and what was slow
+
+`experiments/bulk/trace.py` gives each thread's processor time, reads and writes, twice a second. It showed:
+
+1. **The applier read its journal back.** It took long steps only once a quarter of the journal waited, 64 MiB, and records leave memory after 32. A step that reads
+   took 160 ms, and one that does not 75, so an applier that was behind stayed behind.
+2. **It spent 4 ms of processor time on each MB.** A step filled three or four fresh buffers of 24 MiB.
+3. **A first copy's 32 MiB in flight** must last through a round trip and two journals' syncs in a row.
+4. **Starting and ending take 2.5 to 4 s,** which is over half of such a short run. So the benchmark also gives the speed *under way*, from a quarter of the bytes to nine tenths.
+5. **`verify` was charged for the row before it,** whose last 200 MB were still being applied. The benchmark now waits.
+6. A first copy's source reads twice because the scrub adopts the volume meanwhile, at the disk's speed. That stays: at the link's, its checksums would come several times later.
+
+**Rooflines.** Alone on four cores, the lab's disk of 5 ms writes 790 MB/s, reads 2,500 and takes 23,600 pages a second. Each byte is written twice, so a copy can reach 395 MB/s, or the link's 300.
+But the lab's disks use about as much processor time as the nodes, and a first copy fills four cores at 130 MB/s. *Slowed* rows therefore divide all speeds by three, and keep the bytes in flight:
+`--disk 15ms --rtt 105ms --bandwidth 100MB/s`, so that the aim is 80 MB/s. That does not slow the disk's bandwidth.
+
+Single runs of 768 MiB or 1 GiB, on four cores of a shared machine, with the disks' images on tmpfs:
+
+| Change | Row | Before | After |
+|---|---|---|---|
+| Long steps begin at 8 MiB, pass over live writes, and use their memory again | Applier, ms for each MB | 4 | 0.9 |
+| | First copy, s; GB read | 14.5; 3.5 | 12.2; 2.2 |
+| | Rebuilt node | 8.4; 1.8 | 7.8; 1.1 |
+| | Restore | 12.4; 2.1 | 10.1; 2.0 |
+| And a copy is held back 48 MiB ahead of the applier (`store/copying.h`) | Restore, slowed: MB/s under way; MB read back | 75; 746 | 88; 8 |
+| | Rebuilt node, slowed | 103 | 105: no gain |
+| | First copy, slowed | 68 | 68: no gain |
+| 48 MiB in flight | First copy, slowed | 68 | 94 |
+| The store's readers fill the cache for `verify` | MB/s under way for each of three copies, with the cores nearly full | 297 | 392 |
+| | Its one applier thread, ms for each MB | 1.4 | 0.55 |
+| A comparison takes checksums that the scrub has just adopted | Equal seed of 3 × 1.07 GB: GB read; s | 5.0; 8.7 | 3.8; 8.8 |
+| A rollback writes 16 MiB at a time, not 4 | `promote --at`, pages a second: of 100,000, and of 60,000 | 8,300 | 9,500 |
+
+**Limits.**
+
+- One shard's `verify` cannot pass 1.8 GB/s, which is 72% of this disk, and its adopting 1.5 GB/s: each hashes on one thread. Both are arithmetic from processor time. Shards run side by side.
+- `promote --at` reads the history twice, first to check it, and does not prepare a batch while the last is written.
+
+**Not built.**
+
+- Writing a first copy past the journal would lift the roofline to the disk's, but the link is lower. Every reader and observer of the store would need a second way in.
+- `verify` as a scrub of each copy and then `--quick` would delete the scan. But it is the one check that does not rest on the trees.
+- `verify` does not read local copies. They hold no cuts, so there is no moment at which to compare them.
+
+## A volume that is added
+
+`source::Copier` waited for a read and a sync for each 128 KiB, and asked each time for the holes in the next 4 GiB. It now keeps 3 MiB of reads and twelve writes open, and asks once for each run.
+With simulated syncs of 100 ms, five steps take under 200 ms. It was not timed on a disk. Its limit of 64 MiB/s stays, since its writes share the clients' syncs and mirrors.
+
+## The senders that are left
+
+One comparer serves all. `Relay` and `TransferSender` read through the one mover, but keep their own windows: one counts a partner's syncs inside a site, the other measures a link.
+The source's chain reads on the applier's thread, where its saved old content is, so it cannot use the mover.

@@ -150,3 +150,21 @@ neighbour sends. With one beat for all, a leader would stop to tend 240 channels
 
 The host took processor time from the third pair. That is at the goal of 1%, not safely under it. Fewer
 keep-alives would make a short pause look like a death, and rarer idle cuts would raise the idle lag.
+
+## Commands in a large group
+
+`tidemark-lab bench control` times `status`, `reload` and `promote` at 100 hosts and 4,000 volumes. `reload` was the worst: it handed the config to one standby node at a time, and asked the
+whole site several times after each. Now nodes that share no shard take it together, which is two or three turns at any size. A command also spent 3.6 ms on each of its handshakes, on one thread, and now has four.
+
+The old and the new command in turn, on one idle lab of 30 + 12 nodes and 1,200 volumes, on four cores of a shared machine:
+
+| Seconds | Before | After |
+|---|---|---|
+| `reload` that adds a volume | 5.5, 6.0 | 2.1, 2.8 |
+| Of that, the standby's turns | 3.9, 4.4 | 0.7, 0.8 |
+| `status` | 0.72, 0.57 | 0.35, 0.47 |
+
+With 4,000 volumes on 20 + 10 nodes, under a load that filled those cores, `reload` took 25 s and then 17, `status` 2 to 3 s, and `promote` 0.9 to 1.2 s.
+
+**Reports and commits were left as they are.** They name shards, not volumes: the record has 8 bytes for each, and a profile under load showed none of their code. What does grow is the config,
+which every command fetches from each node of its site.

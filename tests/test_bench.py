@@ -64,3 +64,9 @@ def test_bulk_rows_end_in_a_checked_image() -> None:
     assert report["rows"].pop("image") == "passed"
     assert {"first_copy", "verify", "missed_writes", "rebuilt_standby_node", "restore",
             "reads_of_a_drill", "promotion_into_the_past"} <= set(report["rows"])
+
+
+def test_control_rows_end_in_a_checked_image() -> None:
+    report = json.loads(bench("control", json=True, hosts=3, standby_nodes=2, databases=6,
+                              duration="100ms"))
+    assert report["verdict"] == "passed" and report["reload_with_a_new_volume_seconds"] > 0

@@ -1,13 +1,19 @@
-# G10: `restore` cannot pin a cut while commits go on (open)
+# G10: `restore` could not pin a cut while commits went on
 
 **How it showed.** In one simulated seed, 16 of 17 runs of `restore` ended with "the standby's committed cut is still moving".
 
-**Cause, by the log and by reading.** The lost host had two shards, with databases split between shards. One was left behind. The other was stood in for, so it stayed in the newest cuts, ten a second.
-It must go back all the same, and `Restoration::check_pins` then wants the very cut that the inquiry described.
+**Cause.** Two lost shards shared a database. One was left behind. The other was stood in for, so it stayed in the newest cuts, ten a second.
+It must go back all the same, and `Restoration::check_pins` then wanted the very cut that the inquiry described.
 
-**Likely fix.** Take a later cut if the pin's reply shows the same volumes, sizes and lives. Not tried.
+**Fix.** `restore/later_cut`: a later cut will do if each lost shard in it has an image that ends at its seal, the shards that serve are all pinned at that cut, and
+the volumes are those that were planned for. From the third try on, the pins ask for a cut that is still to come, as `verify` does. Any other case is planned again.
 
-**Tried and taken out:** `experiments/restore/later-cut.patch` lets a restore take a later cut while its lost shards end at their seals, and has two tests. A second reader found two holes, by reading:
+**A first fix was taken out,** after a second reader found two holes:
 
-- A pin that had to wait is answered before the keeper takes the new image, so the reply describes the old volumes and the new cut. A volume that grew in between would be zeroed there.
-- A pin at the last commit ignores `not_before`, so the cut could move back.
+- A pin that had to wait is answered before the keeper takes the new image, so the reply describes the old volumes and the new cut. A volume that grew in between would have been zeroed there.
+  Each copy is now asked again, and its view must lie between two images with the same volumes.
+- A pin at the last commit ignores `not_before`, so the cut could move back. An older cut is now refused.
+
+**Tests.** `MovingCuts.ARestorePinsOneThoughEachRoundTripSeesAnother`, with none, one and two shards that serve and go back too. `LaterCut` has both holes.
+
+**Left.** Owners in a promoted site give only their last commit. Two of those agree only if no commit falls between their pins, which gets five tries.

@@ -15,7 +15,6 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 |---|---|---|
 | S26 | [One machine's bad paths](t-bad-paths.md) hold the whole image back if its route to the other site is thin, at either site; and all commits, if its backlog trickles so that it is never left behind. The whole image also stalls if a host is over 250 ms from its leader, or loses large packets on every path. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut`; `test_a_host_that_loses_large_packets_holds_no_image_back` |
 | R4m | A host that [ships slower than it writes](r04m-slow-shipper.md), and is not both starved and mirrored, holds the whole image back. The newest goes on, and status names the host. | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
-| G10 | If a lost host had two shards that share a database, and only one is stood in for, `restore` can fail again and again with ["the committed cut is still moving"](g10-restore-under-moving-cuts.md). | None: one simulated seed, which has moved |
 | R4k | [A trim larger than the free space](r04k-whole-image-on-a-full-disk.md) leaves the whole image unpromotable until space is freed. Status says so. | `test_a_trim_larger_than_the_free_space_leaves_the_whole_image_promotable` |
 | H7 | If the source can hold [a volume that neither standby copy can](h07-volume-too-large.md), and no reload could ask them, its shard serves but does not ship. Status names the volume. | `test_a_volume_that_no_standby_can_hold_stalls_no_other` |
 
@@ -37,7 +36,6 @@ These are narrower, and have no test.
 - A host that is [detached before it has ever run](../attacks-on-recovery.md#fresh-seeds), in a group with no config yet, waits for a `reload`. Only its log says so.
 - In the simulator, an unmirrored host 30 ms from its leader, with a read every 8 ms, held the whole image for 32 s. It was not traced.
 - By reading, a batch of a local copy's catch-up can [overtake an earlier one](../attacks-on-the-data-path.md) from the journal. No harm was found.
-- Two of eleven drains [with a history](../applying.md) took over twice as long as the others. That was not traced.
 - [G9](g09-starved-leader.md): on separate machines, a starved leader kept the lead while a third of the cuts failed, and a lost one cost 6.7 s of lag. Neither showed again.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 

@@ -88,7 +88,7 @@ class Bulk {
   // `pages` is what the work is about, or else zero for the whole volume.
   Status row(const std::string& name, std::uint64_t pages, const std::function<Status()>& work) {
     for (const lab::Member& member : lab_.layout().active()) {
-      if (!member.is_node()) continue;
+      if (!member.is_node() || plan_.is_in_memory) continue;
       TRY(lab::run({{"sync", "--file-system", lab_.layout().data_of(member)}}, {}, kPatience));
       evict_volumes(lab_.layout(), member);
       TRY(lab::set_sickness(lab_.layout(), member, {.disk = plan_.disk}));
