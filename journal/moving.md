@@ -127,3 +127,9 @@ With simulated syncs of 100 ms, five steps take under 200 ms. It was not timed o
 
 One comparer serves all. `Relay` and `TransferSender` read through the one mover, but keep their own windows: one counts a partner's syncs inside a site, the other measures a link.
 The source's chain reads on the applier's thread, where its saved old content is, so it cannot use the mover.
+
+## One shard's stream
+
+`bench bulk --in-memory --bandwidth 1250MB/s --volume-size 2GiB --pages 200000 --rows copy,drain`, once with each build. A first copy went from 151 to 225 MB/s under way, and a backlog of 4 KiB pages
+from 140 to 146. The four shared cores were full, at 15 ms for each MB. **1 GB/s is not shown.** With cores to spare, the standby's loop would be the limit:
+it takes 1.2 ms for a MB of a copy, which allows 830 MB/s, and 3 ms for a MB of pages.

@@ -20,25 +20,26 @@ class FromLocalCopy : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_OK(rig.cluster().start());
-    rig.stop_clients();
+    rig.cluster().traffic().stop();
     for (std::uint64_t at = 0; at < kDataBytes; at += 64 * kKiB) write_at(at);
     ASSERT_OK(rig.cluster().catch_up());
     rig.cluster().network().partition("east", "west");
     write_at(kMiB);
     ASSERT_OK(rig.cluster().await_local_copies());
-    wanted = rig.committed().value().at("s3.data");
-    ASSERT_FALSE(rig.read("s3.data") == wanted);
-    rig.lose_disk("east-3");
+    rig.stop_clients();
+    wanted = rig.committed().value().at("s2.data");
+    ASSERT_FALSE(rig.read("s2.data") == wanted);
+    rig.lose_disk("east-2");
     rig.cluster().network().heal_all();
     rig.run_for(5s);
   }
   void write_at(std::uint64_t offset) {
-    rig.cluster().traffic().client("east", "s3.data").write({0, offset, 64 * kKiB}, true);
+    rig.cluster().traffic().client("east", "s2.data").write({0, offset, 64 * kKiB}, true);
     rig.run_for(50ms);
   }
   std::uint64_t crossed_bytes() { return rig.cluster().network().bytes_sent("west", "east"); }
   void expect_the_standbys_cut() {
-    EXPECT_TRUE(rig.read("s3.data") == wanted);
+    EXPECT_TRUE(rig.read("s2.data") == wanted);
     EXPECT_OK(rig.await_equal_sites());
   }
 
@@ -60,8 +61,8 @@ TEST_F(FromLocalCopy, TheStandbyGivesTheRestIfItDies) {
         return rig.cluster().network().bytes_sent("east", "east") - before > 400 * kKiB;
       }));
   ASSERT_TRUE(rig.is_busy());
-  rig.cluster().machine("east-0").kill();
-  rig.hosts().start("east-0");
+  rig.cluster().machine("east-3").kill();
+  rig.hosts().start("east-3");
   ASSERT_OK(rig.await_outcome());
   expect_the_standbys_cut();
 }
