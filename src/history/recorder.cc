@@ -260,7 +260,7 @@ Status Recorder::save_some(store::Image& image, const std::vector<Extent>& gaps,
     return !span_->shares().at(gap.volume).only_lists;
   };
   auto to_read = gaps | std::views::filter(needs_content);
-  backlog::start_reading(image, {to_read.begin(), to_read.end()}, kAheadBytes);
+  backlog::start_reading(image, {to_read.begin(), to_read.end()}, 2 * kAheadBytes);  // A long step.
   std::uint64_t bytes = 0;
   bool has_enough = false;
   auto add = [&](const Extent& piece, ByteView data) -> Status {
