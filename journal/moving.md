@@ -107,9 +107,13 @@ Single runs of 768 MiB or 1 GiB, on four cores of a shared machine, with the dis
 | A comparison takes checksums that the scrub has just adopted | Equal seed of 3 × 1.07 GB: GB read; s | 5.0; 8.7 | 3.8; 8.8 |
 | A rollback writes 16 MiB at a time, not 4 | `promote --at`, pages a second: of 100,000, and of 60,000 | 8,300 | 9,500 |
 
+With all of them, not slowed, 2 GiB at a load average near 150 gave these MB/s, under way and over the whole job: a first copy 107 and 87, a rebuilt node 175 and 141,
+a restore 160 and 129, and `verify` 334 and 281. **So 240 MB/s is shown only slowed.**
+
 **Limits.**
 
 - One shard's `verify` cannot pass 1.8 GB/s, which is 72% of this disk, and its adopting 1.5 GB/s: each hashes on one thread. Both are arithmetic from processor time. Shards run side by side.
+- The readers that `verify` uses have the priority of clients' reads. A source uses them only while that shard takes no writes.
 - `promote --at` reads the history twice, first to check it, and does not prepare a batch while the last is written.
 
 **Not built.**
