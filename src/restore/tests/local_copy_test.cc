@@ -10,12 +10,6 @@ namespace {
 
 constexpr std::uint64_t kDataBytes = 4 * kMiB;
 
-config::Config group_with_local_copies() {
-  config::Config config = split_group(config::Mirrors::kOff, kDataBytes);
-  config.source_copies = 2;
-  return config;
-}
-
 class FromLocalCopy : public testing::Test {
  protected:
   void SetUp() override {
@@ -43,7 +37,8 @@ class FromLocalCopy : public testing::Test {
     EXPECT_OK(rig.await_equal_sites());
   }
 
-  Rig rig{1, group_with_local_copies()};
+  Rig rig{1, config::Mirrors::kOff, kDataBytes,
+          [](config::Config& config) { config.source_copies = 2; }};
   Bytes wanted;
 };
 
