@@ -40,7 +40,8 @@ Status check_is_source(Desk& desk, const SiteStatus& status, const Answers& othe
 Status confirm(Desk& desk, const std::string& site, bool is_meant) {
   const std::string& other = desk.config().other_site(site);
   const Answers theirs = desk.ask(other);
-  const SiteStatus status = desk.look(site);
+  const Answers ours = desk.ask(site);
+  const SiteStatus status = summarize(desk.config(), site, ours);
   TRY(check_is_source(desk, status, theirs));
   desk.say(fmt::format(
       "You vouch that site {1} has not been promoted in place of {0}. If it has, both will take "
@@ -52,6 +53,13 @@ Status confirm(Desk& desk, const std::string& site, bool is_meant) {
                     "has, cuts may "
                     "pass the last writes of a host that is away.",
                     site));
+  }
+  if (!status.local_copies.empty() && !ours.silent.empty()) {
+    const auto silent = std::views::keys(ours.silent);
+    desk.say(fmt::format(
+        "You also vouch that etcd has forgotten no handover to {}. If it has, a shard will serve "
+        "without the writes since.",
+        name_a_few({silent.begin(), silent.end()})));
   }
   if (!is_meant) return fail("nothing was changed: add --yes to confirm");
 

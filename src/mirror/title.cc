@@ -51,8 +51,8 @@ void Title::on_answer(env::Dialer& line, const env::Message& message) {
 void Title::on_tick() {
   if (lines_.size() == 1 && !question_.standby_copies.empty()) {
     for (const std::string& node : question_.standby_copies) ask(node);
-  } else if (events_.has_operators_word()) {
-    return clear();
+  } else if (env_.clock.steady() - began_at_ >= kQuietWait && events_.has_operators_word()) {
+    return clear();  // Whoever can answer has had the time to.
   }
   timer_->set(kRetryDelay);
 }

@@ -1,4 +1,5 @@
 // A handover among other faults. A comment names the rules that a test holds.
+#include "admin/confirm.h"
 #include "node/tests/handover_rig.h"
 #include "simulator/commands.h"
 #include "wire/pack.h"
@@ -115,7 +116,11 @@ TEST(HandoverFaults, AnHeirThatEtcdHasForgottenWaitsForTheOldOwnerOrTheOperator)
   rig.at_the_swap([&] { rig.etcd().roll_back(before); }, 50ms);
   rig.run_for(28s);
   EXPECT_THAT(rig.status_on("east-1").value().problem(), HasSubstr("waits for east-0 to say"));
-  ASSERT_OK(rig.confirm("east"));
+  std::string said;
+  admin::Desk desk(rig.console("east").env(), rig.config(), simulator::await_in(rig.world()),
+                   [&](const std::string& line) { said += line; });
+  ASSERT_OK(admin::confirm(desk, "east", true));
+  EXPECT_THAT(said, HasSubstr("etcd has forgotten no handover to east-0"));
   ASSERT_OK(rig.await_serving("east-1"));
   rig.hosts().start("east-0");
   EXPECT_OK(rig.catch_up());
