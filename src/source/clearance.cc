@@ -60,8 +60,8 @@ void Clearance::give_way_to(const wire::Owner& owner) {
 
 // Such a disk lacks the heir's writes, and is not to blame for that.
 void Clearance::unless_handed_over(Callback<> blame) {
-  if (site_.other_owner.empty()) return blame();
-  events_.on_doubted();
+  // With no lease it answers nothing meanwhile. With one, it is the owner still.
+  if (site_.other_owner.empty() || events_.has_lease()) return blame();
   const ship::Terms& terms = options_.terms;
   key_.emplace(env_.etcd, mirror::key_of(terms.shard), mirror::kVersion);
   key_->read([this, &terms, blame = std::move(blame)](const Status&) mutable {

@@ -54,7 +54,7 @@ class Clearance {
     Callback<wire::Epoch> on_higher_epoch;  // Or one in which the shard has a later owner.
     // It lacks what the standby holds, but a silent peer may have that. It must not be forgotten.
     Callback<mirror::proto::Note> on_short;
-    Callback<> on_doubted;  // It must not serve. on_lost, on_short or on_higher_epoch will say why.
+    std::function<bool()> has_lease;  // False until it serves.
   };
 
   Clearance(env::Env env, store::Store& store, Options options, Site site, Events events);

@@ -130,11 +130,11 @@ void Primary::seek_clearance(const Options& options) {
                          [this] { return site_->confirmation().may_serve(); },
                          [this] { return site_->station().has_operators_word(); }},
       clearance_site(),
-      Clearance::Events{[this] { on_home(); }, [this] { return reached(); }, [this] { serve(); },
-                        std::move(events_.on_noted), std::move(events_.on_lost),
-                        std::move(events_.on_stranded),
-                        [this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); },
-                        std::move(events_.on_short), [this] { stand_aside(); }});
+      Clearance::Events{
+          [this] { on_home(); }, [this] { return reached(); }, [this] { serve(); },
+          std::move(events_.on_noted), std::move(events_.on_lost), std::move(events_.on_stranded),
+          [this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); },
+          std::move(events_.on_short), [this] { return frontend_ && guard_->check_lease(); }});
 }
 
 // What was never answerable may lie past a seal, and a restore goes on from the seal.

@@ -86,7 +86,6 @@ class Primary {
   mirror::proto::Bequest bequest() const;
   std::unique_ptr<mirror::Title> ask_for_title(Callback<> on_clear);
   void seal(mirror::Custody::Cause cause, const Error& reason, Callback<> done);
-  void stand_aside();
   void describe_handover(admin::proto::ShardStatus& status) const;
   void serve();
   void set_present(bool is_present);

@@ -55,14 +55,6 @@ void Primary::hand_over(Callback<> on_sealed) {
        }));
 }
 
-// In a turn of its own, since the sender may have brought the news.
-void Primary::stand_aside() {
-  env_.loop.post(lifetime_.guard([this] {
-    if (frontend_) frontend_->close({"the shard has writes that this disk lacks", EIO});
-    set_present(false);
-  }));
-}
-
 void Primary::describe_handover(admin::proto::ShardStatus& status) const {
   if (guard_ && !guard_->title_problem().empty()) status.set_problem(guard_->title_problem());
   // The leader speaks for one that it stands in for.
