@@ -53,6 +53,7 @@ def await_served_without(lab: Lab, *nodes: str) -> None:
 
 
 def move(lab: Lab, *names: str, **options: Any) -> list[tuple[str, str]]:
+    lab.wait_until_movable()
     moves = json.loads(
         lab.tidemark("move", *names, site="east", yes=True, json=True, **options).stdout)
     assert all(one["done"] for one in moves)
@@ -93,7 +94,6 @@ def test_every_host_is_drained_rebooted_and_given_its_shards_back(lab: Lab) -> N
     homes = owners(lab)
     with under_load(lab):
         for node in "east-0", "east-1", "east-2":
-            lab.wait_until_movable()
             assert len(move(lab, node)) == 2
             assert move(lab, node) == []
             await_clients(lab)

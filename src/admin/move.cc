@@ -12,7 +12,7 @@ namespace {
 
 constexpr Nanos kPollInterval = 50ms;
 constexpr Nanos kTellInterval = 2s;
-constexpr Nanos kPatience = 10s;  // With an obstacle, while nothing catches up.
+constexpr Nanos kPatience = 10s;  // With each obstacle, while nothing catches up.
 constexpr Nanos kLongestHandover = 60s;
 constexpr int kMostOrders = 3;  // An obstacle may arise between a look and the order.
 
@@ -85,6 +85,7 @@ class Errand {
   Status await_readiness() {
     std::uint64_t least_backlog = UINT64_MAX;
     Nanos deadline{};
+    std::set<std::string> obstacles;  // A node that starts passes several.
     std::string told;
     for (Nanos tell_at = desk_.now() + kTellInterval / 4;; desk_.sleep(kPollInterval)) {
       TRY(look());
@@ -100,7 +101,7 @@ class Errand {
         has_progressed |= status_.local_copies.at(move.shard).problem() == wire::kCopyCatchesUp;
       }
       if (obstacle.empty()) return {};
-      if (has_progressed) deadline = desk_.now() + kPatience;
+      if (obstacles.insert(obstacle).second || has_progressed) deadline = desk_.now() + kPatience;
       if (desk_.now() > deadline) return fail("{}{}", obstacle, causes_of(status_));
       if (desk_.now() < tell_at || std::exchange(told, obstacle) == obstacle) continue;
       tell_at = desk_.now() + kTellInterval;

@@ -23,7 +23,7 @@ std::set<std::string> shards_where(const Places& places, const auto& holds) {
 
 // With --home, a node gets its own shards back. If it has them all, its guests leave.
 std::set<std::string> shards_of(const Places& places, const std::string& node, bool is_homeward) {
-  const std::set<std::string> away = shards_where(
+  std::set<std::string> away = shards_where(
       places, [&](const Whereabouts& place) { return place.home == node && place.node != node; });
   if (is_homeward && !away.empty()) return away;
   return shards_where(places, [&](const Whereabouts& place) { return place.node == node; });

@@ -66,6 +66,19 @@ TEST_F(Move, DrainsANodeAndBringsItsShardsHome) {
   EXPECT_OK(cluster_->catch_up());
 }
 
+TEST_F(Move, WaitsForANodeThatHasJustStartedOnItsOwnDiskOrAnEmptyOne) {
+  start();
+  for (const bool is_replaced : {false, true}) {
+    EXPECT_EQ(move({{"east-0"}}), "");
+    cluster_->hosts().stop("east-0");
+    cluster_->run_for(2s);
+    if (is_replaced) cluster_->hosts().wipe("east-0");
+    cluster_->hosts().start("east-0");
+    EXPECT_EQ(move({.names = {"east-0"}, .is_homeward = true}), "");
+  }
+  EXPECT_OK(cluster_->catch_up());
+}
+
 TEST_F(Move, OfEveryShardAtOnceLeavesEverySpanningDatabaseServed) {
   start(true);
   EXPECT_EQ(move({{"s0", "s1", "s2", "s3"}}), "");
