@@ -46,7 +46,7 @@ def test_nodes_move_to_another_build_one_at_a_time_under_load(group):
     if "TIDEMARK_OLD" not in os.environ:
         run("strip", "-o", old, BIN / "tidemark")
     group.program = old
-    group.init()
+    group.init(source_copies=1 if "TIDEMARK_OLD" in os.environ else 2)
     group.start()
     group.program = BIN / "tidemark"
     line = group.workload("load", "east", rate=500, duration="10min", watch_lag="west")

@@ -250,7 +250,9 @@ Result<std::string> write_out(Plan plan) {
     sites.insert(site->name, describe_site(plan, *site));
     add_nodes(plan, *site, nodes);
   }
-  if (plan.source.hosts.size() > 1) replication.insert("source_copies", plan.source_copies);
+  if (plan.source_copies > 1 && plan.source.hosts.size() > 1) {
+    replication.insert("source_copies", plan.source_copies);
+  }
   insert_if_given(replication, "bandwidth_cap", plan.bandwidth_cap);
   insert_if_given(storage, "journal_size", plan.journal_size);
   insert_if_given(storage, "save_size", plan.save_size);
