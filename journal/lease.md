@@ -12,7 +12,7 @@ could write to the shard. With a handover, an owner that is frozen or cut off wo
 | Ask a mirror after each read arrives | A round trip for every read, on the serving thread and on a neighbour's | Not built. It alone is safe against frozen clocks, but a cached read would take several times as long, and a host's reads would stall with its neighbours. |
 | A lease in etcd | Reads stop whenever etcd does | Not built: a site without etcd must serve. |
 | Renew by every ack | The send time of each run in flight | Not built. An idle shard needs pings anyway, and they suffice. |
-| Renew by the pings that each link already sends once a second | No new message, and one reading of the clock for each read, flush or batch of writes | Chosen |
+| Renew by the pings that each link already sends once a second | No new message, and one reading of the clock for each read, flush or batch of writes: 120 ns, timed in a loop by itself | Chosen |
 
 ## The rule
 
@@ -32,5 +32,6 @@ so one grant is enough. Like a write, an answer needs one for every value that t
 A hypervisor can stop a machine together with all its clocks, which then wakes with what was left of its lease. A closed link grants
 nothing, so the first packet from a neighbour or from etcd ends that. Only a machine that also wakes cut off reads old data, for up to 3 s.
 Its clients can store nothing that they derive from it: its own writes are fenced, and the database's other volumes [are renamed](move.md).
+If etcd has gone back as well, see [the handover](handover.md#an-etcd-that-goes-back).
 
 `testing/simulator/tests/lease_test.cc` has the cases. The rule is `answer-under-a-lease`.

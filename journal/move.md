@@ -34,3 +34,24 @@ a proxy asks for every database every second.
 
 It used to look for a volume elsewhere only if the connection was down or silent. A renamed volume gives errors on a live one, so now any
 failed write counts. `outages` gives each host's failed writes and its longest time without one answered.
+
+## Figures
+
+Single runs on 4 cores of a shared machine, 35 ms apart, with small volumes that fit in memory. Each pause includes finding the new URI.
+No answered write was lost in any.
+
+| Run | Disk | Pause | Greatest lag | Other hosts |
+|---|---|---|---|---|
+| `bench handover --rate 3000`: a move, and the move home | Shared | 1.56 s each | 0.7 s | No failed write; slowest 110 and 71 ms |
+| The same: the host is lost | Shared | 17.1 s | 0.5 s | No failed write; slowest 125 ms |
+| Four hosts drained, stopped for 3 s and refilled in turn, at 1,000 writes/s | tmpfs | 1.4 to 1.7 s | 1.2 s | |
+| The same | Shared, and saturated by other work | 2.2 to 13.2 s | 8.6 s | |
+
+In the rolling runs, two hosts also held a sparse volume of 2 TiB with 268 MB of data. Each node wrote 12 to 29 MB between its start and getting its shards back.
+
+## Wrong guesses
+
+- **`exports` needs no change.** It waited 10 s for a frozen node, even one whose shards had moved, and so did every client that looked for them.
+- **One deadline for all obstacles.** A node that starts on an empty disk passes three, which could use up the 10 s between them. Each now has its own.
+- **A test may move at any time.** On a saturated disk etcd did not answer, and `move` rightly refused. The system tests now wait for
+  `can_hand_over`, and the simulated ones move at once.
