@@ -15,6 +15,7 @@ std::set<std::string> companions_of(const config::Config& config, const wire::Ep
   const Placement placement(config, epoch, shard);
   std::vector<const config::Shard*> alike;
   for (const auto& [name, other] : config.shards) {
+    if (other.home.at(epoch.source_site()) != shard.home.at(epoch.source_site())) continue;
     const Placement its(config, epoch, other);
     if (its.owner() == placement.owner() && its.lasting_copy() == placement.lasting_copy()) {
       alike.push_back(&other);

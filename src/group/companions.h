@@ -7,7 +7,7 @@
 
 namespace tidemark::group {
 
-// `shard`, and those with its owner and local copy that share a database with it, or with another
+// `shard`, and those with its home and owner that share a database with it, or with another
 // of these.
 std::set<std::string> companions_of(const config::Config& config, const wire::Epoch& epoch,
                                     const config::Shard& shard);

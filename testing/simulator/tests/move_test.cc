@@ -16,9 +16,12 @@ using testing::HasSubstr;
 
 class Move : public testing::Test {
  protected:
-  void start(bool is_split = false) {
-    cluster_.emplace(1,
-                     Shape{.east_nodes = 4, .shards = 4, .source_copies = 2, .is_split = is_split});
+  void start(bool is_split = false, int hosts = 4) {
+    cluster_.emplace(1, Shape{.east_nodes = hosts,
+                              .shards = hosts,
+                              .source_copies = 2,
+                              .mirrors = config::Mirrors::kOn,
+                              .is_split = is_split});
     ASSERT_OK(cluster_->start(kLight));
     ASSERT_OK(cluster_->await("no exposure", [&] { return east().exposures.empty(); }));
   }
@@ -83,6 +86,14 @@ TEST_F(Move, OfEveryShardAtOnceLeavesEverySpanningDatabaseServed) {
   start(true);
   EXPECT_EQ(move({{"s0", "s1", "s2", "s3"}}), "");
   EXPECT_TRUE(east().serves_every_shard);
+  EXPECT_OK(cluster_->catch_up());
+}
+
+TEST_F(Move, PartsASpanningDatabaseAgainThatItHadBroughtOntoOneHost) {
+  start(true, 2);
+  EXPECT_EQ(move({{"east-1"}}), "");
+  EXPECT_EQ(move({.names = {"east-1"}, .is_homeward = true}), "");
+  EXPECT_OK(cluster_->hosts().node("east-1")->open("s1.log"));
   EXPECT_OK(cluster_->catch_up());
 }
 
