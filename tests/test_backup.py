@@ -129,7 +129,7 @@ def test_postgresql_and_dovecot_recover_from_a_chain_in_a_new_group(make_lab):
         database = postgresql_on(first, exports["db000.log"], exports["db000.data"], fresh=True)
         database.create()
         dovecot = dovecot_on(second, exports, fresh=True)
-        database.start_pgbench()
+        database.start_pgbench("--rate=30")
         for night in 1, 2, 3:
             deliver(dovecot, accepted, until=lambda: len(accepted) == 9 * night)
             committed = await_transactions(database, 50)

@@ -41,7 +41,7 @@ def test_ransomware_in_one_database_is_found_and_rolled_back_and_the_other_loses
     with Machine(lab) as bystander:
         database = postgresql_on(bystander, exports["db000.log"], exports["db000.data"], fresh=True)
         database.create()
-        pgbench = database.start_pgbench()
+        pgbench = database.start_pgbench("--rate=30")
         with Machine(lab) as victim:
             deliver(dovecot_on(victim, exports, fresh=True), accepted, lambda: len(accepted) == 12)
             lab.wait_until_replicated()

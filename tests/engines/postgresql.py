@@ -57,9 +57,9 @@ class PostgreSQL:
         started = self.run("pg_ctl", "-D", DATA, "-l", "/srv/run/log", "start", check=False)
         assert started.returncode == 0, self._machine.path("/srv/run/log").read_text()
 
-    def start_pgbench(self) -> subprocess.Popen[bytes]:
+    def start_pgbench(self, *options: str) -> subprocess.Popen[bytes]:
         return self._machine.spawn("pgbench", *AS_POSTGRES, f"{PROGRAMS}/pgbench", "--no-vacuum",
-                                   "--client=4", "--time=600")
+                                   "--client=4", "--time=600", *options)
 
     def recover(self) -> list[str]:
         """Starts after a crash, and names the checks that fail. Starting alone proves little:
