@@ -64,7 +64,14 @@ A shared machine at a load average of 200, tmpfs, one shard and one copy, a 64 M
 | The first 256 MiB again | 1,039 | 217 | 1.1 |
 
 `create` took 0.37, 0.15 and 0.08 s. `nbdcopy` read the gigabyte, all from the log, in 1.4 s. For the lag, alternate `tidemark-lab bench steady` with and
-without `--snapshot-every 5s --set history.window=10s --set history.interval=2s`.
+without `--snapshot-every 5s --set history.window=10s --set history.interval=2s`. Four such pairs, at 4 hosts and 5,000 writes a second for 20 s, with that load average:
+
+| | Lag p50, ms | Lag p99, ms |
+|---|---|---|
+| Without | 70, 74, 91, 82 | 123, 298, 277, 520 |
+| With | 75, 80, 94, 74 | 222, 273, 495, 164 |
+
+The p99 varies far too much there to show a cost of a tenth.
 
 ## What went wrong on the way
 
