@@ -35,6 +35,7 @@ and the local copy away, a shard that restarts waits for `tidemark confirm`.
 
 What is left: a machine whose clocks were frozen believes in its lease. If it wakes cut off from every node, and reaches an etcd that has
 just gone back, it goes alone and answers until it reads the key that the heir has written again.
+And an old owner that reaches only an etcd which has the heir's note, but not its key, stops and calls its disk old until it hears another node.
 
 ## Wrong guesses
 
@@ -49,6 +50,7 @@ just gone back, it goes alone and answers until it reads the key that the heir h
 - **A hung disk seals itself.** Only if shipping needed it, so a shard whose journal hung would never have moved.
 - **A newly promoted owner asks too.** `IsBarredAfterAPromotion…` showed a switchover that reported exports which took no writes yet.
 - **An old owner reads its key first.** In seed 259 of `--with moves` it met the heir's note first, and called its own disk old.
+- **Close its front end while it reads the key.** An export that was opened just then crashed the node. It reads the key only if it has no lease, and so answers nothing anyway.
 
 ## Not built
 
