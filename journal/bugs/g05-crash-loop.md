@@ -24,3 +24,6 @@ late: the first one has already left the key `ALONE`.
 
 The dead process's channel to the warden lingered for 3 s, and its last report kept the shard present. So nobody stood in during the 0.4 s, unless that channel happened to end then.
 A node's first report on a new channel now replaces the old one. Those seven seeds peak at 1.6 s, and the test now also demands under 3 s.
+
+That failed with 3.05 s when timings moved. In one life the leader sealed the key between the node's read and its swap, and a node that found a seal unsealed it at once.
+It now gives the stand-in its turn whoever won that swap. A seal that comes just before its first read still gets none.

@@ -204,9 +204,10 @@ void Homecoming::claim() {
   }
   *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
   key_.swap(next, [this](wire::Swap outcome) {
+    // A node that comes back faster than it is taken over would else never let a cut through. The
+    // seal is just as fresh if the leader's swap came first.
+    if (key_.is_known() && standing_seal()) return timer_->set(kStandInsTurn);
     if (outcome != wire::Swap::kDone) return on_key();
-    // A node that comes back faster than it is taken over would else never let a cut through.
-    if (standing_seal()) return timer_->set(kStandInsTurn);
     finish();
     events_.on_home();
   });
