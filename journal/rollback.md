@@ -20,7 +20,7 @@ them half done, and sends what differs. A rollback is that, from a snapshot. It 
 ## Bytes on the link
 
 What differs crosses once each way, since the writes are replicated like any others. In a lab on a shared machine, 24 MiB of random
-bytes took 1.01 times that towards the source, and from 1.02 to 1.14 back, with all other traffic of the group.
+bytes took 1.01 times that towards the source, and from 1.01 to 1.14 back, with all other traffic of the group.
 
 Comparing with the source would add a page of checksums, 4 KiB, for each 2 MiB that has a change: half as much again for scattered
 pages of 8 KiB. The undo snapshot equals the source, and lies beside the sender, so that is compared instead. A run that follows an

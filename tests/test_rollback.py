@@ -83,7 +83,7 @@ def test_ransomware_in_one_database_is_found_and_rolled_back_and_the_other_loses
 
 
 def test_it_shows_its_plan_goes_on_after_a_kill_moves_what_differs_and_is_undone(lab):
-    lab.up(split=True, databases=2)
+    lab.up(split=True, databases=2, set=["replication.source_copies=2"])
     good, damage = random.Random(1).randbytes(32 * MIB), random.Random(2).randbytes(24 * MIB)
     write_and_replicate(lab, good)
     lab.tidemark("snapshot", "create", "good", site="west")
