@@ -4,6 +4,7 @@
 
 #include "group/placement.h"
 #include "simulator/commands.h"
+#include "wire/owners.h"
 
 namespace tidemark::simulator {
 
@@ -159,6 +160,11 @@ void Mayhem::mend() {
       if (!hosts.may_fail(name)) {
         // A disk that missed a promotion is old, until its node hears of the epoch.
         if (status.record().epoch().number() < cluster.oracle().epoch().number()) break;
+        // So is one that missed a handover of which etcd has forgotten all but the heir's writes.
+        if (is_old && rolled_back_etcds.contains(configured.site) &&
+            wire::supersedes(cluster.oracle().epoch(), status.record().epoch(), shard.name())) {
+          break;
+        }
         return cluster.oracle().report(fmt::format("{} stopped {} for no fault of its disk: {}",
                                                    name, shard.name(), shard.problem()));
       }
