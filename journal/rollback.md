@@ -13,7 +13,7 @@ them half done, and sends what differs. A rollback is that, from a snapshot. It 
 | The hold marks every later cut as half restored, so a snapshot after it cannot undo anything. One before it misses the last writes. | `halt` cuts the clients off and stores nothing. Then commit, snapshot, hold. |
 | Those marks are journal positions. A shard that has written nothing yet is whole and old, in a cut where its partner is whole and rolled back. | `begin` rewrites one block as it is, on every shard, before any data moves. |
 | A stand-in ships a dead host's writes, but not its list of volumes. | No data moves until the standby has committed that block, and calls the volumes not whole. |
-| A local copy that was away gets the writes from a mirror, and is handed the shard. | Nor until the shard's key in etcd bars a handover. |
+| A local copy that was away gets the writes from a mirror, and is handed the shard. | Nor until the shard's key in etcd bars a handover. The hold already ends the mirrors' tails first, so this is a second guard. |
 | The rollback's writes evict the point that `--at` named. | It first becomes a snapshot, which outlasts an interruption. |
 | A user's snapshot `rollback-to` passed for such a one, and was deleted. | Only a name with the whole time stamp counts. |
 
