@@ -52,6 +52,15 @@ def wait_for_problem(lab: Lab, site: str, words: str) -> None:
     wait_until(named, f"{site} to say '{words}'")
 
 
+def status_once_etcd_is_heard(lab: Lab, site: str) -> dict[str, Any]:
+    """A node that has just started tells of its disk at once, but not yet of its image."""
+    def heard() -> dict[str, Any]:
+        status = lab.status(site)
+        assert not any("etcd" in problem for problem in status["problems"]), status["problems"]
+        return status
+    return wait_until(heard, f"{site} to hear from its etcd")
+
+
 def lose_disk(lab: Lab, node: str, disk: str) -> None:
     (lab.wipe if disk == "empty" else lab.roll_back)(node)
 
@@ -250,7 +259,8 @@ def test_full_disk_is_reported_and_freeing_it_resumes_the_work(lab, node, restar
             lab.kill(node)
             lab.start(node)
             wait_for_problem(lab, site, "the disk is full")
-        assert lab.status("west")["promotable"]
+        status = status_once_etcd_is_heard(lab, "west")
+        assert status["promotable"], status
         lab.free(node)
         lab.wait_for_status("east", serving=True)
         lab.wait_for_status("west", state="streaming")

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from harness import Lab, wait_until
-from test_disks import wait_for_problem
+from test_disks import status_once_etcd_is_heard, wait_for_problem
 from test_folders import SIZE, adopt
 from test_snapshots import LATER, NEW, read, revert_the_source
 from test_takeover import east_shards
@@ -68,7 +68,7 @@ def test_a_standby_that_was_away_does_not_overwrite_a_new_volumes_file(lab):
     lab.tidemark("reload", site="east", yes=True, check=False)
     lab.start("west-0")
     wait_for_problem(lab, "east", "holds data")
-    assert file.read_bytes() == mail and lab.status("west")["promotable"]
+    assert file.read_bytes() == mail and status_once_etcd_is_heard(lab, "west")["promotable"]
 
 
 def test_a_second_copy_that_refuses_a_file_says_why(lab):
