@@ -31,7 +31,10 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 These are narrower, and have no test.
 
 - [G8](g08-redial-storm.md): sixty hosts that start on four shared cores can take over 2 min, as handshakes starve etcd and the lead keeps moving. Two of its storms are gone, and the file counts the rest.
-- The simulated operator does not take two ways out that the product names: [seed 6004378](../attacks-on-recovery.md#fresh-seeds), and a lost file while the only other source node is being removed.
+- The simulated operator does not take three ways out that the product names: seeds [6004378](../attacks-on-recovery.md#fresh-seeds) and [9001965](../attacks-on-the-handover.md#fresh-seeds-without-moves), and a lost file while the only other source node is being removed.
+- By reading, a promotion to an older cut [in the middle of a handover](../attacks-on-the-handover.md#what-was-found) can leave that shard with no salvage.
+- A promotion that [overrules an earlier one](../attacks-on-the-handover.md#what-was-found) gives up writes, yet keeps that one's export names.
+- An added volume's first copy [waits 5 s](../attacks-on-the-handover.md#tests-that-flipped-with-timing) for each 128 KiB with a block that no copy has.
 - A config can [overtake a `reload`](reload-leaves-a-copy-behind.md) that spends over 10 s at the standby, and leave a copy there behind for a second.
 - A host that is [detached before it has ever run](../attacks-on-recovery.md#fresh-seeds), in a group with no config yet, waits for a `reload`. Only its log says so.
 - In the simulator, an unmirrored host 30 ms from its leader, with a read every 8 ms, held the whole image for 32 s. It was not traced.
@@ -43,7 +46,7 @@ These are narrower, and have no test.
 
 - [On a crowded machine](tests-on-a-crowded-machine.md), these failed in one run each, and not again: `test_backlog_and_half_filled_staging_open_whole`,
   `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`.
-- In one of 7,000 [fresh seeds](../attacks-on-recovery.md#fresh-seeds), a first copy took 30 s to pass blocks that nobody had. That seed has moved, and was traced only in part.
+- In one seed, a `restore` just after a promotion passed over the image of a second copy that had been cut off and had just restarted. It was not traced.
 - The simulator's oracle sees writes only after they are widened to sectors. A unit test alone checks the merge.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the sanitizers have run on [only part of the tests](../real-software.md#sanitizers-fuzzers-and-two-cores).
