@@ -46,7 +46,7 @@ These are narrower, and have no test.
 
 - [On a crowded machine](tests-on-a-crowded-machine.md), these failed in one run each, and not again: `test_backlog_and_half_filled_staging_open_whole`,
   `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`.
-- In one seed, a `restore` just after a promotion passed over the image of a second copy that had been cut off and had just restarted. It was not traced.
+- The simulator's reader of disks follows a journal's ring past its last frame. After a kill inside a sync it can count a cut that recovery drops, and so blamed one `restore` for passing over an image.
 - The simulator's oracle sees writes only after they are widened to sectors. A unit test alone checks the merge.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the sanitizers have run on [only part of the tests](../real-software.md#sanitizers-fuzzers-and-two-cores).
