@@ -47,6 +47,37 @@ It gains nothing on tmpfs, nor where the neighbour waits for a core, as it did o
 **Two changes to the benchmark,** which are the lab's gains and help any build alike. `host` and `peak` ask for the lag every 29 ms, not 10: that was 15% of the standby's loops, and is 7%.
 And `peak` keeps up to 1,024 requests in flight on a volume. With 64 it was no open loop for the busiest one.
 
+## The peak on 32 quiet cores
+
+`bench peak --servers replicated --volume-size 32MiB --duration 3s`, in which 146,000 writes are due each second. Three runs in turn. The first three rows leave out a run on a cold machine, at 76,000 to 106,000.
+Rows from the third on each add to the second. \* marks a run with 59 of 60 shards mirrored.
+
+| | Thousands/s | p50, ms | p99, ms | All nodes' µs | Lag p99, s |
+|---|---|---|---|---|---|
+| 64 in flight | 142, 142 | 10, 9.7 | 2,200, 2,200 | 193, 191 | 0.4, 0.6 |
+| **1,024 in flight** | 142\*, 146 | 12, 8.1 | 491, 64 | 193, 182 | 1.2, 0.4 |
+| Cores apart | 145\*, 144 | 9.7, 12 | 545, 365 | 191, 188 | 1.3, 1.0 |
+| Encrypting and frames of up to 1 ms on the loop's thread, and no short slice | 147, 146, 146 | 7.9, 9.2, 9.2 | 199, 112, 143 | 181, 178, 179 | 1.0, 0.8, 0.6 |
+| Rounds of up to 6 ms | 146, 146, 146\* | 6.1, 5.8, 6.2 | 126, 81, 68 | 174, 173, 173 | 0.7, 0.8, 0.6 |
+| Both of those | 146, 146, 146 | 6.6, 5.9, 6.4 | 65, 48, 64 | 168, 165, 169 | 0.7, 0.4, 0.7 |
+| A cut every 45 ms | 146, 147, 146 | 8.8, 9.3, 9.0 | 172, 294, 102 | 181, 188, 184 | 0.8, 0.5, 0.6 |
+| The heap in huge pages | 146, 146, 146 | 12, 9.6, 11 | 256, 252, 403 | 190, 185, 184 | 1.0, 0.8, 0.9 |
+
+The fourth row's frames would put a real disk's syncs on the main thread, where by reading a hung one could hold up a signal.
+
+**Both targets are missed, and this is the limit.** The machine has 219 µs for each write, and the lab takes about 35. The nodes fit the rest only with batches of several milliseconds.
+At 100,000 a second and a p50 of 3 ms, a write costs them 260. No single item that is left is over a twentieth of that.
+
+## Handing less over in a crowd
+
+In a trace of full cores, a loop was preempted in up to 70% of its runs, and each hand-over queued twice.
+Once the loop takes 0.3 ms to wake, a node with `crowding.patch` encrypts up to 256 KiB itself, and stops [keeping cores apart](cores-apart.md).
+With six hosts at 15,000 a second on four cores, in turn, a write's p99 went from 1,258, 596 and 130 ms to 596, 61 and 31, and the lag's from 796, 494 and 386 to 625, 246 and 158.
+The loops used the freed cores: 130, 137 and 140 µs became 128, 154 and 154. The encrypting alone saved about 2%, which is within the noise.
+On 32 cores, these were timed only by the switches of `switches.patch`, in the next table.
+
+**Not kept yet.** With four labs on four cores, `test_leader_on_a_slow_network_gives_up_the_lead` failed 8 times of 8 with it, and 3 of 8 without. The cause was not traced in either.
+
 ## Rounds
 
 On a crowded machine the NBD server left requests in their sockets, and took them every 1 to 3 ms. It began at a mean wait for a core of 0.3 ms, and stopped for clients that only waited for their replies.
@@ -67,7 +98,6 @@ The run with 847 ms was the first after a build. **Not kept.** Rounds relieve a 
 | | Result |
 |---|---|
 | The whole loop wakes at most every 1.2 ms | 140 and 156 µs against 198 and 181, but each of a write's three steps then waits: a p50 of 3 ms even with cores to spare. |
-| A loop that is slow to get a core encrypts up to 256 KiB itself | Five runs each: 164 to 170 µs against 163 to 171, and no better a p99. With frames of up to 1 ms on the loop's thread too, four each: 161 to 173 against 167 to 175. |
 | jemalloc | In pairs: 1% of the source, and 4% of the standby. Not worth a dependency. |
 | Its heap in huge pages | In pairs: 4 and 6% more. A fault may then wait for the kernel to compact memory, which was not measured. |
 | ChaCha20 for AES-GCM | OpenSSL 3.0 runs it at 4 GB/s against 2.4 to 3.8 on this processor. In pairs: 0, 4 and 4%. It depends on AVX-512. |
