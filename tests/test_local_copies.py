@@ -12,7 +12,7 @@ SHARDS = ["mbx000", "mbx001", "mbx002"]
 
 def start(lab: Lab, copies: int) -> subprocess.Popen[bytes]:
     lab.up(hosts=3, split=True, volume_size="32MiB", journal_size="16MiB",
-           set=f"replication.source_copies={copies}")
+           set=[f"replication.source_copies={copies}", "failover.move_after=1h"])
     return lab.start_load(rate=500, duration="10min")
 
 
