@@ -55,3 +55,5 @@ In the rolling runs, two hosts also held a sparse volume of 2 TiB with 268 MB of
 - **One deadline for all obstacles.** A node that starts on an empty disk passes three, which could use up the 10 s between them. Each now has its own.
 - **A test may move at any time.** On a saturated disk etcd did not answer, and `move` rightly refused. The system tests now wait for
   `can_hand_over`, and the simulated ones move at once.
+- **Waiting is enough.** With three of these labs on one disk that other work kept busy, etcd timed out for a minute on end, and some test failed in four runs
+  of six. Each failure was a handover that waited or was refused. These labs now live in memory, and `test_mail_follows.py` and the benchmark stay on the disk.

@@ -2,15 +2,26 @@
 
 import json
 import signal
+import tempfile
 from contextlib import contextmanager
 from typing import Any, Iterator
 
 import nbd
 import pytest
 
-from harness import Lab, wait_until
+from harness import Lab, run, wait_until
 
 Report = dict[str, Any]
+
+
+@pytest.fixture(autouse=True)
+def labs_in_memory(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    """A handover rightly waits for etcd and for a sound disk, and other labs may stall both."""
+    with tempfile.TemporaryDirectory() as folder:
+        run("mount", "-t", "tmpfs", "labs", folder)
+        monkeypatch.setattr(tempfile, "tempdir", folder)
+        yield
+        run("umount", "--lazy", folder)
 
 
 def start(lab: Lab, hosts: int = 3, **options: object) -> None:
