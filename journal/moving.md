@@ -108,7 +108,7 @@ Single runs of 768 MiB or 1 GiB, on four cores of a shared machine, with the dis
 | A rollback writes 16 MiB at a time, not 4 | `promote --at`, pages a second: of 100,000, and of 60,000 | 8,300 | 9,500 |
 
 With all of them, not slowed, 2 GiB at a load average near 150 gave these MB/s, under way and over the whole job: a first copy 107 and 87, a rebuilt node 175 and 141,
-a restore 160 and 129, and `verify` 334 and 281. **So 240 MB/s is shown only slowed.**
+a restore 160 and 129, and `verify` 334 and 281. **So the aim is shown only slowed,** where a size that was not tuned on, 1,280 MiB, gave 86, 100 and 91 under way.
 
 **Limits.**
 
