@@ -44,6 +44,7 @@ No answered write was lost in any.
 |---|---|---|---|---|
 | `bench handover --rate 3000`: a move, and the move home | Shared | 1.56 s each | 0.7 s | No failed write; slowest 110 and 71 ms |
 | The same: the host is lost | Shared | 17.1 s | 0.5 s | No failed write; slowest 125 ms |
+| `bench handover --rate 1500`: a move, the move home, the loss | tmpfs | 1.1, 1.3 and 16.9 s | 0.7 s | No failed write; slowest 14, 19 and 48 ms, and 46 ms with no handover |
 | Four hosts drained, stopped for 3 s and refilled in turn, at 1,000 writes/s | tmpfs | 1.4 to 1.7 s | 1.2 s | |
 | The same | Shared, and saturated by other work | 2.2 to 13.2 s | 8.6 s | |
 
