@@ -263,3 +263,35 @@ A second reader found each of these as strict as before, but for the last.
 | `SickDisk.OneThatLetsTheJournalFillUp…` | A longer limit was refused. The simulated hang now ends when the test lifts it. |
 | `test_a_copy_that_has_lost_its_checksums…` | It runs `confirm`, which [a start with a standby node away](bugs/w33-unconfirmed-source.md) now needs. |
 | The oracle of marks | It excuses a struck block whose mark is kept out of place. **That is a little looser than the product,** as a stale file of such marks counts too. |
+
+## With handovers, snapshots and rollback
+
+It covers `ba243c1..511c2c1`. Each change was read by someone who did not write it. The verdicts are by reading only.
+
+### Looser
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `SeldomAwake.*` (d628e6c) | Every pause between commits is timed against 1 s. The sampled lag, which had that limit, may be 2 s, and must end under 0.5 s. | With cause: the true peak is about 1.03 s, so the old test passed by the luck of its samples. |
+| `test_move.py` (aefac36) | Its labs are on a tmpfs. On a disk that other labs stalled, 4 of 6 runs had failed: etcd timed out, or the heir's disk was slow. | It was changed after failures. The test inflicts neither fault, and the product rightly waits in both. Its faults, load and demands are the same, but only `test_mail_follows.py` now tests a handover on a real disk. |
+| `PacedWriteback.WritesEachDirtyPageOnce…` (04265ef) | It no longer demands writes of at most 1 MiB. | The splitting moved from `writes_for` into `start`, where **no test checks the size of a step**. |
+| The oracle of local copies | It excuses a copy that a stand-in filled with unanswered writes, which the owner then dropped. | With cause, and narrow: the copy must name no hash, and equal a dropped state. |
+| `Oracle::last_server` | Nothing need be set aside by a node that had handed the shard over. | With cause, but if the heir had not served yet, it is demanded of nobody. That gap is [open](bugs/open.md). |
+| `Ownership::end_reign` (18b9ca1) | A promotion that overrules one of the same number is no handover. | With cause. It takes the heir's word that its epoch has no move. That the export names repeat there is [open](bugs/open.md). |
+| `Mayhem::mend` (b11e69c) | An old owner may stop for an old disk. | With cause, and narrow: only if that shard was handed over and the site's etcd was rolled back. |
+
+### As strict
+
+| Test | Why it changed |
+|---|---|
+| `Window.TheDeposedSiteRejoinsAPast…`, `test_a_switchover_discards…` | They demanded that a change of role erases the points. Now exactly the undone ones must go, and the rest must read right. |
+| `damage_a_layer`, `Recorder.LetsTheApplierGoOn…`, `View.NeverShows…` | They follow the undo log: damage is put where a point needs it, and a read error fails the recorder. |
+| The simulator's auditor and `check_view` | They also read snapshots, and after a change of epoch. Stricter. |
+| The simulator's clients | They follow a new owner, and `Ownership` judges the old one. A write may tear from 252 KiB, which is the product's true limit. |
+| The simulated operator | A restore after a promotion has the 90 s of any chore, as it may wait its old 30 s for a stand-in. It agrees to no restore of a source that it has given up, and moves shards home if `reload` asks for that. |
+| `HandoverFaults.AnOwnerStartsOnTheWord…` (8ae696b) | Its set-up waits 4 s, until the whole site is confirmed. |
+| `move` in `test_move.py` (daf49d0) | It waits until a handover is possible. `Move.WaitsForANodeThatHasJustStarted…` has the move straight after a start. |
+| `test_local_copies.py` (d902f79) | It tests a restore, which an automatic handover could overtake. `move_after` is now an hour. |
+| `test_full_disk_is_reported…`, `test_a_standby_that_was_away…` (3962504) | A node that has just started is not promotable until it has read etcd. The first status with no problem of etcd must be. |
+| `test_dovecot_follows…` (bbe66bd) | It gained a rollback, whose two volumes add two recoveries to the exact count. |
+| The demo's test, the page's test, `test_upgrade.py` | They check more. The demo has 2 healthy seconds, not 5, and 12 with a lost host. The upgrade runs with local copies, unless it begins on another build. |
