@@ -27,3 +27,17 @@ No run lost a write or read a wrong byte. Each figure is one run on a shared mac
 But under 15 MiB/s of writes, a rebuild on a disk of 5 ms took 13.1 s against 12.3 s. At 20 ms neither build was done in 60 s.
 
 **Not tried:** whole nodes under a sanitizer, and volumes on block devices.
+
+## Long runs, rests and cores
+
+A second reader went through these later, and found no fault. The long runs were also tried by [restores and copies](attacks-on-comparing-and-moving.md#a-restore-from-the-local-copy-later-cuts-and-faster-copies)
+on real processes, with kills but no power cuts. The rest is by reading.
+
+| Suspicion | Why it holds |
+|---|---|
+| The buffer of a write past the cache is freed under the kernel, when a round fails | The queue's destructor waits for every write first |
+| A run that is no longer joined is parted inside a block | It is parted only at a block's end |
+| A copy that is held back waits for an applier that waits for it | A rebuild raises the limit before it holds back, and a first copy has no cut to protect |
+| Nothing ends a mirror's rest | It rests only while its own disk is behind the last answer. The disk's progress ends it, and each tick pumps too |
+| Writeback in smaller steps swallows an error | Each wait notes it for the next sync, which is still a whole `fdatasync` |
+| A thread that the loop starts keeps the loop's cores | A worker moves itself before its first job |

@@ -39,6 +39,7 @@ These are narrower, and have no test.
 - A host that is [detached before it has ever run](../attacks-on-recovery.md#fresh-seeds), in a group with no config yet, waits for a `reload`. Only its log says so.
 - In the simulator, an unmirrored host 30 ms from its leader, with a read every 8 ms, held the whole image for 32 s. It was not traced.
 - By reading, a batch of a local copy's catch-up can [overtake an earlier one](../attacks-on-the-data-path.md) from the journal. No harm was found.
+- By reading, a `restore` gives up if the [local copies of four lost shards](../attacks-on-comparing-and-moving.md#a-restore-from-the-local-copy-later-cuts-and-faster-copies) answer, and then fail one after another. Nothing is lost.
 - [G9](g09-starved-leader.md): on separate machines, a starved leader kept the lead while a third of the cuts failed, and a lost one cost 6.7 s of lag. Neither showed again.
 - [S1](s01-uneven-standby-syncs.md): after its fix, one run at a load average over 100 still lost 20 s.
 
@@ -46,7 +47,8 @@ These are narrower, and have no test.
 
 - [On a crowded machine](tests-on-a-crowded-machine.md), these failed in one run each, and not again: `test_backlog_and_half_filled_staging_open_whole`,
   `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`.
-- The simulator's reader of disks follows a journal's ring past its last frame. After a kill inside a sync it can count a cut that recovery drops, and so blamed one `restore` for passing over an image.
+- The simulator's reader of disks follows a journal's ring past its last frame. After a kill inside a sync it can count a cut that recovery drops, and so [blamed one `restore`](../attacks-on-comparing-and-moving.md#two-seeds) for passing over an image.
+- [Seed 128](../attacks-on-comparing-and-moving.md#two-seeds) once ended in a restore whose sender had lost power. By reading, the run gave it too little time. The seed has moved, so that was not confirmed.
 - The simulator's oracle sees writes only after they are widened to sectors. A unit test alone checks the merge.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the sanitizers have run on [only part of the tests](../real-software.md#sanitizers-fuzzers-and-two-cores).
