@@ -18,7 +18,7 @@ so "ran" below means that the mended build passed, not that the fault was seen.
 | `rollback` took a user's snapshot `rollback-to` for its own, and deleted it. | Mended. Ran. |
 | `tidemark-backup` exited 0 though its snapshot lacked a database. Pruning as the manual says could then remove that one's last backup. | Mended. Not run. |
 | After a switchover and back, `rollback --at` took the standby's old point, though the source had a nearer one. | Mended. Not run. |
-| Points outlast epochs, and each epoch numbers its cuts anew. So `--at CUT` could take another moment than the drill had shown. | C11 |
+| Points outlast epochs, and each epoch numbers its cuts anew. So `--at CUT` could take another moment than the drill had shown. | A number that two points have is refused. The fix was read, not run. |
 
 ## Held
 
@@ -31,7 +31,7 @@ so "ran" below means that the mended build passed, not that the fault was seen.
 | Half a rollback is served after a power cut, a handover or a restore, or shows in a snapshot, a drill or a promotion | Ran, with every block differing and the rate limited |
 | Flipped, cut, deleted or old files of one copy's history give other content | Ran, asking each node directly |
 | Snapshots keep a site with full disks from being promoted | Ran |
-| Bad names, times, durations and databases | Each of 31 such commands was refused |
+| Bad names, times, durations and databases | Each of 32 such commands was refused |
 
 ## The comparer and the mover, on real processes
 

@@ -473,3 +473,32 @@ Not checked: most faults that last, the 1 and 2 ms, real engines, devices and TC
 On 510c87a, 23 of 24 runs with fresh seeds passed, and all 17 planted faults were found. The check now compares every copy's bytes itself.
 The one alarm was the check's, by arithmetic: a power cut met an unanswered write of over a quarter of the journal, and a part ended inside one of the check's 509-byte sectors.
 The manual did not say that such a write is stored in parts, and now does.
+
+## With handovers, snapshots and rollbacks
+
+By a model that wrote none of the product, on tmpfs and a shared machine, with full volumes of 4 to 12 MiB and fresh seeds. Clients now follow `exports`, while stale ones
+keep their connections, send a read and a write after the new owner's first write, and dial every old name on every node. [Snapshots](attacks-on-snapshots.md) are read again throughout the faults.
+
+| Build | Runs | Record | Result |
+|---|---|---|---|
+| ba243c1, before these features | 9 | 176,000 writes, 56 images | Rot in a local copy outlasted `verify`. One page of the manual allowed that and another did not; both do now. |
+| b6604d4 | 20 | 330,000 writes, 131,000 reads, 120 images, 17 moves, 7 handovers, 17 snapshots, 141 bitmaps, 5 rollbacks | 19 passed. In one, [a spanning database could not go home](bugs/no-way-home.md). |
+| 3962504 | 13 | 145,000 writes, 51 images, 4 moves, 2 handovers | All passed, that one's seed too, and all 19 planted faults were found. |
+
+No answered write was lost, no old owner or export name answered, no snapshot changed, and no bitmap missed a block.
+
+| With two labs on four cores | Writes paused | Other databases' longest write |
+|---|---|---|
+| 13 moves | 1.7 to 3.1 s | 158 ms; with one lab, 16 ms in four moves |
+| A host and its disk are lost, once | 17 s | 75 ms |
+| With `move_after` at 5 s: a power cut, twice | 7 s | 152 ms |
+| The same: frozen, or cut off, once each | 11 s | 114 ms |
+
+Four older checks were wrong, and were changed by their user; nobody else read that.
+
+- A sector now passes as torn only if it is exactly an unanswered write up to the end of a part, and the right earlier value after it.
+- Clients kept connections that a cancelled switchover had cut off, against the runbook.
+- `serving` beside a dead node is right once its volumes are served elsewhere.
+- Rot may stay in a local copy after `verify`, but must not spread.
+
+Not checked: racks, frozen clocks, `--keep`, `rollback --at`, eviction by a flood, TCP and kernel clients, real engines, and the 1 and 2 ms.
