@@ -60,3 +60,14 @@ Mean µs in each step, for writes near the median and near the p99, before this 
 
 No step stands out. A mirrored write takes the loop about 150 µs in three turns, and writes that come together queue for those.
 In a profile on a busy machine, sending to the neighbours took 39% of the loop's time, and waking other threads 24%, which overlaps with it. Appending the record took 3%.
+
+## All together
+
+[The manual](../docs/performance.md#on-a-real-disk) has the result, with the benchmark's own journal of 64 MiB. A resync is worse there than above, which was not traced. In turn with it, ba243c1 had:
+
+| | 2,500/s | 13,500/s | Outage | Resync |
+|---|---|---|---|---|
+| p99 | 1.4 1.7 1.5 | 1.9 2.1 2.1 | 2.8 3.2 3.2 | 3.5 3.8 2.9 |
+| All nodes' µs | 440 480 451 | 199 206 205 | 166 168 165 | 216 224 220 |
+
+So [fewer runs to the mirrors](processor-time.md) saved no processor time on this disk.

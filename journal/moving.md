@@ -137,3 +137,14 @@ The source's chain reads on the applier's thread, where its saved old content is
 `bench bulk --in-memory --bandwidth 1250MB/s --volume-size 2GiB --pages 200000 --rows copy,drain`, once with each build. A first copy went from 151 to 225 MB/s under way, and a backlog of 4 KiB pages
 from 140 to 146. The four shared cores were full, at 15 ms for each MB. **1 GB/s is not shown.** With cores to spare, the standby's loop would be the limit:
 it takes 1.2 ms for a MB of a copy, which allows 830 MB/s, and 3 ms for a MB of pages.
+
+## On a quiet machine
+
+Three runs in turn, with the method of [the manual](../docs/performance.md#a-terabyte). These MB/s are of the whole job, with its start and end.
+
+| | ba243c1 | Now | MB that the receiver read, before; now |
+|---|---|---|---|
+| A first copy | 87 85 92 | 97 93 106 | 474 to 674; 11 to 13 |
+| A rebuilt standby node | 133 132 132 | 142 140 140 | About 480 to 570; 8 |
+| A restore | 75 75 74 | 118 111 112 | 759 to 768; 8 |
+| `verify` | 356 319 344 | 365 351 373 | |

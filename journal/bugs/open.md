@@ -8,6 +8,8 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | W40 | A group that has run format 2 keeps [a key of marks](w40-data-like-a-mark.md#the-key-was-no-secret-l19) that follows from `ca.crt`, so a crafted write is refused. | `test_a_group_that_had_no_secret_takes_any_write` |
+| O7 | If etcd [forgets a handover](../attacks-on-the-handover.md#what-was-found) before the standby has it, and it surfaces later, writes that the old owner answered meanwhile can be set aside. | None |
+| Lease | An old owner whose [clocks were frozen](../lease.md), and that wakes cut off, can answer stale reads for up to 3 s. | None |
 
 ## The recovery point stands still, or there is no image
 
@@ -23,7 +25,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | Id | Bug | Test |
 |---|---|---|
 | U6 | A [change of role](u06-role-changes-block-the-loop.md) reads some files on the loop, and waits there for a running job. The node's other shards wait meanwhile, for ever on a hung disk. | `test_no_change_of_role_uses_the_disk_on_the_loop` |
-| H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a burst (1.2 ms), a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): one host at 13,500 writes a second adds about 1 ms, and up to 4 with a backlog. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
+| H13 | At the peak, replication adds over 1 ms to a write's p99, and some holds pass 2 ms. So do a trim of 1 GiB (0.1 to 0.3 s) and another host's failure (11 to 57 ms). [Measured](../../docs/performance.md): one host at 13,500 writes a second adds up to 1.5 ms in a resync. One machine cannot carry the peak with replication. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | H12 | [A write of 32 MiB](h12-large-write.md) may hold other replies for over 2 ms. The long steps that were found are gone, but it was not timed again on a quiet machine. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 
 ## What fixes left
@@ -32,6 +34,8 @@ These are narrower, and have no test.
 
 - [G8](g08-redial-storm.md): sixty hosts that start on four shared cores can take over 2 min, as handshakes starve etcd and the lead keeps moving. Two of its storms are gone, and the file counts the rest.
 - The simulated operator does not take three ways out that the product names: seeds [6004378](../attacks-on-recovery.md#fresh-seeds) and [9001965](../attacks-on-the-handover.md#fresh-seeds-without-moves), and a lost file while the only other source node is being removed.
+- A standby copy that was rebuilt [never regains its snapshots](../attacks-on-snapshots.md). `snapshot list` says so, and `status` does not.
+- Between an interrupted [rollback](../rollback.md) and its next run, its snapshots can be deleted. After a promotion in the middle, `attach` would serve the mix.
 - By reading, a promotion to an older cut [in the middle of a handover](../attacks-on-the-handover.md#what-was-found) can leave that shard with no salvage.
 - A promotion that [overrules an earlier one](../attacks-on-the-handover.md#what-was-found) gives up writes, yet keeps that one's export names.
 - An added volume's first copy [waits 5 s](../attacks-on-the-handover.md#tests-that-flipped-with-timing) for each 128 KiB with a block that no copy has.
@@ -49,6 +53,8 @@ These are narrower, and have no test.
   `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`.
 - The simulator's reader of disks follows a journal's ring past its last frame. After a kill inside a sync it can count a cut that recovery drops, and so [blamed one `restore`](../attacks-on-comparing-and-moving.md#two-seeds) for passing over an image.
 - [Seed 128](../attacks-on-comparing-and-moving.md#two-seeds) once ended in a restore whose sender had lost power. By reading, the run gave it too little time. The seed has moved, so that was not confirmed.
+- With three or four labs on four cores, `test_leader_on_a_slow_network_gives_up_the_lead` failed 3 of 8 runs, which was not traced, and `test_cuts_commit_past_a_sick_node[hung-…]` 5 of 6, with starved standby nodes.
+- Random simulated runs have no rollbacks, and missed the removal of three of eight rules of a handover. Scenarios hold those.
 - The simulator's oracle sees writes only after they are widened to sectors. A unit test alone checks the merge.
 - The lab's checker takes the product's word for what is withheld, unless it is given `--expect-all`.
 - The service that moves a restore's data has no fuzzer, and the sanitizers have run on [only part of the tests](../real-software.md#sanitizers-fuzzers-and-two-cores).
