@@ -295,3 +295,9 @@ It covers `ba243c1..511c2c1`. Each change was read by someone who did not write 
 | `test_full_disk_is_reported…`, `test_a_standby_that_was_away…` (3962504) | A node that has just started is not promotable until it has read etcd. The first status with no problem of etcd must be. |
 | `test_dovecot_follows…` (bbe66bd) | It gained a rollback, whose two volumes add two recoveries to the exact count. |
 | The demo's test, the page's test, `test_upgrade.py` | They check more. The demo has 2 healthy seconds, not 5, and 12 with a lost host. The upgrade runs with local copies, unless it begins on another build. |
+
+### After that review
+
+`test_a_promoted_site_does_not_finish_saving_for_the_history` failed. It healed the disk after the promotion, and demanded that the save was dropped all the same.
+Points now outlast a promotion, and end only if clients wait for them. So the disk stays slow during the writes, and `status` must name the loss. The load and the bound of 512 MiB
+are the same: three runs wrote 92 to 108 MiB. It fails if the points are never given up. A second reader accepted it.

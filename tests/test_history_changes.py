@@ -71,6 +71,7 @@ def test_a_point_outlasts_a_switchover_and_can_be_promoted_after_the_way_back(la
 
 
 def test_a_promoted_site_does_not_finish_saving_for_the_history(lab: Lab) -> None:
+    """Not while clients wait for that. A disk that is fast enough keeps its points."""
     lab.up(hosts=1, databases=1, standby_nodes=1, disks="ext4", disk_size="2GiB",
            volume_size=TRIMMED, journal_size="8MiB", set=HISTORY)
     mail = os.urandom(MIB)
@@ -92,11 +93,12 @@ def test_a_promoted_site_does_not_finish_saving_for_the_history(lab: Lab) -> Non
     wait_until(lambda: count("read_bytes") > read + MIB, "the standby to save old content")
     lab.kill("east")
     lab.promote()
-    lab.slow("west-0")
     log = lab.connect("west", "db000.log")
     for _ in range(12):  # More than the journal holds.
         log.pwrite(mail, 0)
     assert count("wchar") < written + TRIMMED, "all the old content was saved"
+    lab.slow("west-0")
+    wait_for_problem(lab, "west", "clients come first, so the points of db000 have ended")
 
 
 def test_the_past_of_a_grown_volume_has_nothing_beyond_its_size_then(lab: Lab) -> None:
