@@ -494,7 +494,7 @@ No answered write was lost, no old owner or export name answered, no snapshot ch
 | With `move_after` at 5 s: a power cut, twice | 7 s | 152 ms |
 | The same: frozen, or cut off, once each | 11 s | 114 ms |
 
-Four older checks were wrong, and were changed by their user; nobody else read that.
+Four older checks were wrong, and were changed by their user. The next section has a second reading.
 
 - A sector now passes as torn only if it is exactly an unanswered write up to the end of a part, and the right earlier value after it.
 - Clients kept connections that a cancelled switchover had cut off, against the runbook.
@@ -502,3 +502,20 @@ Four older checks were wrong, and were changed by their user; nobody else read t
 - Rot may stay in a local copy after `verify`, but must not spread.
 
 Not checked: racks, frozen clocks, `--keep`, `rollback --at`, eviction by a flood, TCP and kernel clients, real engines, and the 1 and 2 ms.
+
+## A partial repeat on cca5a82
+
+By another model that wrote neither product nor check, on the fresh seed 442270000. **Only 10 of the 28 runs ended in the time that there was. All 10 passed**, with 267,000 writes, 84,000 reads, 68 images,
+8 moves, 2 handovers, 6 snapshots and 72 bitmaps. Six were stopped midway, with no alarm so far. Twelve never began: among them rollbacks, the backup chain and all planted faults.
+Six labs overloaded their eight cores. Moves paused writes for 2.3 to 9.5 s, three of them for over 5 s, and other databases waited up to 465 ms. The check does not judge those.
+
+| Changed check | As strict as the manual allows? |
+|---|---|
+| Torn sector | For that sector, yes. But, as before, a long unanswered write passes with later parts and without its first, which the manual does not allow. |
+| `ESHUTDOWN` | Hanging up is right, but nothing checks that the error lasts. A stricter copy kept 88 such connections in moves and handovers: all 4,578 later reads were refused. It met no cancelled switchover. |
+| `serving` | **No.** It may be true 10 s before another node serves, which is longer than most handovers here. In the stricter copy it was never early, in three handovers. |
+| Rot in a local copy | Yes: only the planted blocks of that file are spared. |
+
+That copy made four runs, three at once on four cores, and raised three alarms. Its D19 was its own fault: it looked for later writes in the record of a load that had ended.
+In `handover-stale`, before any fault, and in `handover-lost`, the group did not settle in 60 s (D11; seed 442278000). The lag was 1.2 s, and status called both standby nodes starved.
+The cores were 88 to 99% busy, and over 50 threads waited for them. No control ran on free cores.
