@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -36,7 +37,9 @@ struct Layout {
   int hosts;
   int standby_nodes;
   bool replicate;
+  bool has_witness = false;
 
+  std::span<const Site> places() const;
   Members etcd_of(Site site) const;
   Members nodes_of(Site site) const;
   Members everyone() const;  // All that the config names.
