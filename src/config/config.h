@@ -24,6 +24,9 @@ struct Site {
   std::vector<Address> etcd;  // Client addresses, reached over mutual TLS.
 };
 
+// What the third place is called, where a site would have its name.
+inline constexpr const char* kWitness = "witness";
+
 struct Node {
   std::string name;
   std::string site;
@@ -90,6 +93,12 @@ struct Failover {
   bool start_unconfirmed = false;
   // A shard whose node has failed is handed to its local copy after this long. None: only by order.
   std::optional<Nanos> move_after = 15s;
+  // Lets the standby promote itself once the source has been silent to it and to the witness for
+  // this long, so that mail runs again within 10 s more with nobody awake. Off, since a source that
+  // loses both then stops, and a promotion loses the lagging writes unasked. Set it if an outage
+  // costs more than those. See journal/witness.md.
+  std::optional<Nanos> promote_after;
+  Nanos promote_max_lag = 30s;  // Of the image, at the source's last sign of life.
 };
 
 struct Config {
@@ -121,6 +130,7 @@ struct Config {
   std::uint64_t spool_size = UINT64_MAX;
   History history;
   Failover failover;
+  std::vector<Address> witness;  // The client addresses of an etcd in a third place, if any.
 
   std::map<std::string, Site> sites;  // Exactly two.
   std::map<std::string, Node> nodes;

@@ -18,6 +18,7 @@ struct Env {
   Network& network;
   Etcd& etcd;
   spdlog::logger& log;
+  Etcd* witness = nullptr;  // The etcd in a third place. Used only while the config names one.
 };
 
 }  // namespace tidemark::env
