@@ -63,8 +63,11 @@ class Etcd::Client final : public env::Etcd {
  private:
   static constexpr Nanos kTimeout = 2s;
 
+  bool is_among(const std::set<std::string>& places) const {
+    return places.contains(process_.machine) || places.contains(process_.site);
+  }
   bool is_reachable() const {
-    return !etcd_.faults_.down && !etcd_.faults_.unreachable_from.contains(process_.machine);
+    return !etcd_.faults_.down && !is_among(etcd_.faults_.unreachable_from);
   }
 
   // The request belongs to the world, so that it can take effect after its sender has died.
@@ -95,7 +98,7 @@ class Etcd::Client final : public env::Etcd {
             const Nanos wait = scheduler_.random().between(1ms, kTimeout);
             return answer_with_error(start + wait, std::move(done));
           }
-          if (etcd_.faults_.deaf.contains(process_.machine)) {
+          if (is_among(etcd_.faults_.deaf)) {
             operation();
             return answer_with_error(start + kTimeout, std::move(done));
           }
