@@ -503,11 +503,15 @@ Four older checks were wrong, and were changed by their user. The next section h
 
 Not checked: racks, frozen clocks, `--keep`, `rollback --at`, eviction by a flood, TCP and kernel clients, real engines, and the 1 and 2 ms.
 
-## A partial repeat on cca5a82
+## The repeat on cca5a82
 
-By another model that wrote neither product nor check, on the fresh seed 442270000. **Only 10 of the 28 runs ended in the time that there was. All 10 passed**, with 267,000 writes, 84,000 reads, 68 images,
-8 moves, 2 handovers, 6 snapshots and 72 bitmaps. Six were stopped midway, with no alarm so far. Twelve never began: among them rollbacks, the backup chain and all planted faults.
-Six labs overloaded their eight cores. Moves paused writes for 2.3 to 9.5 s, three of them for over 5 s, and other databases waited up to 465 ms. The check does not judge those.
+By two other models that wrote neither product nor check, on the fresh seed 442270000, in two sittings. **All 28 runs passed, and all 19 planted faults were found**, with 465,000 writes, 154,000 reads,
+149 images, 19 moves, 7 handovers, 19 snapshots, 182 bitmaps, 5 rollbacks and 4 backups. The first sitting ran out of time: it ended 10 runs, and stopped six midway with no alarm so far.
+
+| Printed, not judged | Moves paused writes | Other databases' longest write |
+|---|---|---|
+| Those 10: six labs overloaded eight cores | 2.3 to 9.5 s; three for over 5 s | 465 ms |
+| The other 18: three labs on eight cores | 1.1 to 2.0 s | 160 ms; two of seven were over 100 ms |
 
 | Changed check | As strict as the manual allows? |
 |---|---|
@@ -518,4 +522,4 @@ Six labs overloaded their eight cores. Moves paused writes for 2.3 to 9.5 s, thr
 
 That copy made four runs, three at once on four cores, and raised three alarms. Its D19 was its own fault: it looked for later writes in the record of a load that had ended.
 In `handover-stale`, before any fault, and in `handover-lost`, the group did not settle in 60 s (D11; seed 442278000). The lag was 1.2 s, and status called both standby nodes starved.
-The cores were 88 to 99% busy, and over 50 threads waited for them. No control ran on free cores.
+The cores were 88 to 99% busy, and over 50 threads waited for them. On cores that were 38 to 75% busy, both settled and passed on that seed, with the usual check. That fits starvation, and does not prove it.
