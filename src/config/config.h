@@ -65,6 +65,8 @@ struct Shard {
   std::string name;
   std::map<std::string, std::string> home;  // The home node in each site, by site name.
   std::vector<Volume> volumes;
+  // By site: the two nodes that hold it, if `tidemark move` chose them. See group/places.h.
+  std::map<std::string, std::vector<std::string>> places;
 };
 
 // Whether a source shard sends its newest records to two other nodes of its site before answering.
@@ -143,8 +145,8 @@ struct Config {
   // copies: those of other racks first. Without racks, they go by name, from the next on.
   std::vector<std::string> neighbours_of(const std::string& node,
                                          std::size_t most = SIZE_MAX) const;
-  // The nodes of `site` that hold `shard`: its home, and the home's first neighbour. For who serves
-  // it, see group/placement.h.
+  // The nodes of `site` that hold `shard`: its places, or else its home and the home's first
+  // neighbour. For who serves it, see group/placement.h.
   std::vector<std::string> copies_of(const Shard& shard, const std::string& site) const;
   // The first of those in the site of `node` that is another node. Empty if there is none.
   std::string partner_of(const Shard& shard, const Node& node) const;
