@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/problem_code.h"
 #include "config/quantity.h"
 #include "store/blocks.h"
 
@@ -37,25 +38,29 @@ std::string describe(const BlockTotals& totals) {
   return text + "all scrubbed in the last " + config::format_duration(*totals.scrub_age);
 }
 
-std::vector<std::string> block_problems(const proto::ShardStatus& shard) {
+Problems block_problems(const proto::ShardStatus& shard) {
   const proto::BlockHealth& blocks = shard.blocks();
-  std::vector<std::string> problems;
+  Problems problems;
   if (blocks.bad() > 0) {
-    problems.push_back(fmt::format(
-        "has {} bad blocks in {} that are not mended yet, the first in {}", blocks.bad(),
-        shard.name(), blocks.first_bad().empty() ? "a removed volume" : blocks.first_bad()));
+    problems.push_back(
+        {Code::kBadBlocks,
+         fmt::format("has {} bad blocks in {} that are not mended yet, the first in {}",
+                     blocks.bad(), shard.name(),
+                     blocks.first_bad().empty() ? "a removed volume" : blocks.first_bad())});
   }
   if (const Nanos age{blocks.scrub_age_ns()}; age > store::kScrubPeriod) {
-    problems.push_back(fmt::format(
-        "is behind with the scrub of {}: a volume was last read {} ago, so rot may go unseen. If "
-        "this lasts, its disk is too slow or too busy",
-        shard.name(), config::format_duration(age)));
+    problems.push_back(
+        {Code::kScrubBehind, fmt::format("is behind with the scrub of {}: a volume was last read "
+                                         "{} ago, so rot may go unseen. If "
+                                         "this lasts, its disk is too slow or too busy",
+                                         shard.name(), config::format_duration(age))});
   }
   if (blocks.disputed_files() > 0) {
     problems.push_back(
-        fmt::format("the copies of {0} differed where no checksum decides: see the {1} files in "
-                    "shards/{0}/disputed",
-                    shard.name(), blocks.disputed_files()));
+        {Code::kCopiesDisputed,
+         fmt::format("the copies of {0} differed where no checksum decides: see the {1} files in "
+                     "shards/{0}/disputed",
+                     shard.name(), blocks.disputed_files())});
   }
   return problems;
 }

@@ -3,8 +3,8 @@
 
 #include <optional>
 #include <string>
-#include <vector>
 
+#include "admin/problem.h"
 #include "admin/survey.h"
 
 namespace tidemark::admin {
@@ -22,6 +22,6 @@ struct BlockTotals {
 BlockTotals total_blocks(const Answers& answers);
 std::string describe(const BlockTotals& totals);
 // What an operator should know of this copy, if anything.
-std::vector<std::string> block_problems(const proto::ShardStatus& shard);
+Problems block_problems(const proto::ShardStatus& shard);
 
 }  // namespace tidemark::admin

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "admin/problem_code.h"
 #include "admin/site_status.h"
 #include "admin/survey.h"
 #include "base/life.h"
@@ -132,29 +133,34 @@ std::vector<std::string> Coverage::lacking_at(const config::Config& config,
   return whole_databases(config, lacking, database_of);
 }
 
-std::vector<std::string> Coverage::problems(bool is_source) const {
-  std::vector<std::string> lines;
-  auto say = [&](const std::vector<std::string>& who, std::string_view what) {
-    if (!who.empty()) lines.push_back(fmt::format("{}: {}", name_a_few(who), what));
+Problems Coverage::problems(bool is_source) const {
+  using enum Code;
+  Problems lines;
+  auto say = [&](Code code, const std::vector<std::string>& who, std::string_view what) {
+    if (!who.empty()) lines.push_back({code, fmt::format("{}: {}", name_a_few(who), what)});
   };
-  say(outside_shards,
+  say(kShardDetached, outside_shards,
       "is detached or new, and joins the cuts once its node runs and has caught up");
-  say(unprotected_volumes,
+  say(kUnprotected, unprotected_volumes,
       "is not protected: the standby's image lacks all or part of its database");
-  say(unconfirmed_volumes, "it is unknown whether the standby has it, as that has not answered");
-  say(withheld_volumes, "is withheld, as a promoted cut lacked it: see `tidemark attach`");
+  say(kUnprotected, unconfirmed_volumes,
+      "it is unknown whether the standby has it, as that has not answered");
+  say(kWithheld, withheld_volumes,
+      "is withheld, as a promoted cut lacked it: see `tidemark attach`");
   std::vector<std::string> mixed = withheld_volumes;
   std::erase_if(mixed, [&](const std::string& volume) {
     return !lives.contains(volume) || !lives.at(volume).ends_with(kMixedLife);
   });
-  say(mixed, "lost some of a carry-back with a disk: its database may be part old and part new");
-  say(pending_volumes, is_source ? "is not served as configured: run `tidemark reload`"
-                                 : "is not protected as configured: the image is older than that");
+  say(kWithheld, mixed,
+      "lost some of a carry-back with a disk: its database may be part old and part new");
+  say(kConfigNotApplied, pending_volumes,
+      is_source ? "is not served as configured: run `tidemark reload`"
+                : "is not protected as configured: the image is older than that");
   if (!unknown_members.empty()) {
-    lines.push_back(
-        fmt::format("the cuts cover {} shards that this config lacks: use the nodes' "
-                    "file, or remove them with `tidemark reload --yes`",
-                    unknown_members.size()));
+    lines.push_back({kConfigNotApplied,
+                     fmt::format("the cuts cover {} shards that this config lacks: use the nodes' "
+                                 "file, or remove them with `tidemark reload --yes`",
+                                 unknown_members.size())});
   }
   return lines;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "admin/admin.pb.h"
+#include "admin/problem.h"
 #include "config/config.h"
 
 namespace tidemark::admin {
@@ -17,8 +18,6 @@ inline constexpr std::string_view kStaleSuffix = "@stale";
 inline std::string export_name(const std::string& volume, const std::string& life) {
   return life.empty() ? volume : volume + "@" + life;
 }
-// Begins the reason why a standby refuses a stream that has a volume which its config lacks.
-inline constexpr std::string_view kConfigsDiffer = "the sites' configs differ";
 
 using DatabaseOf = std::map<std::string, std::string>;  // By volume.
 
@@ -40,7 +39,7 @@ struct Coverage {
 
   // What a promotion that goes back to this cut withholds. Zero: it does not go back.
   std::vector<std::string> lacking_at(const config::Config& config, std::uint64_t cut) const;
-  std::vector<std::string> problems(bool is_source) const;
+  Problems problems(bool is_source) const;
 };
 
 // `shards` is all that the site's nodes said of theirs.

@@ -1,11 +1,14 @@
 #include "admin/fitness.h"
 
+#include "admin/grouped.h"
+#include "admin/problem_code.h"
 #include "admin/site_status.h"
 #include "config/quantity.h"
 
 namespace tidemark::admin {
 namespace {
 
+using enum Code;
 using Names = std::vector<std::string>;
 
 void judge_certificates(const std::map<std::string, std::chrono::seconds>& left, Fitness& fitness) {
@@ -17,11 +20,13 @@ void judge_certificates(const std::map<std::string, std::chrono::seconds>& left,
   }
   if (!expired.empty()) {
     fitness.obstacle = fmt::format("the certificate of {} has expired", name_a_few(expired));
-    fitness.problems.push_back(fmt::format("{}: {}", fitness.obstacle, kRenewalAdvice));
+    fitness.obstacle_code = kCertificateExpiry;
+    fitness.problems.push_back({kCertificateExpiry, fitness.obstacle + ": " + kRenewalAdvice});
   } else if (!expiring.empty()) {
     fitness.problems.push_back(
-        fmt::format("{}: certificates expire, the first in {}: {}", name_a_few(expiring),
-                    config::format_duration(*fitness.certificate_time_left), kRenewalAdvice));
+        {kCertificateExpiry,
+         fmt::format("{}: certificates expire, the first in {}: {}", name_a_few(expiring),
+                     config::format_duration(*fitness.certificate_time_left), kRenewalAdvice)});
   }
 }
 
@@ -43,12 +48,14 @@ void judge_etcd(const std::string& name, const proto::Fitness::Etcd& etcd, Fitne
   const Names silent(etcd.silent_members().begin(), etcd.silent_members().end());
   fitness.silent_etcd_members = silent.size();
   if (!silent.empty()) {
-    fitness.problems.push_back(fmt::format("{}: no answer from {}", name, name_a_few(silent)));
+    fitness.problems.push_back({kEtcdDegraded, name + ": no answer from " + name_a_few(silent)});
   }
   if (etcd.obstacle().empty()) return;
-  fitness.problems.insert(fitness.problems.begin(), name + " " + etcd.obstacle());
+  fitness.problems.insert(fitness.problems.begin(), {kEtcdDown, name + " " + etcd.obstacle()});
   fitness.is_etcd_the_only_obstacle = fitness.obstacle.empty();
-  if (fitness.obstacle.empty()) fitness.obstacle = name + " takes no writes";
+  if (!fitness.is_etcd_the_only_obstacle) return;
+  fitness.obstacle = name + " takes no writes";
+  fitness.obstacle_code = kEtcdDown;
 }
 
 }  // namespace
@@ -56,18 +63,18 @@ void judge_etcd(const std::string& name, const proto::Fitness::Etcd& etcd, Fitne
 Fitness fitness_of(const std::string& site, const Answers& answers) {
   Fitness fitness;
   std::map<std::string, std::chrono::seconds> certificates;
-  std::map<std::string, Names> config_problems;
+  Grouped config_problems;
   Names full;
   for (const auto& [node, answer] : answers.nodes) {
     const proto::Fitness& own = answer.fitness();
     for (const auto& [name, count] : own.clients()) fitness.exports_in_use[name] = node;
-    if (!own.config_problem().empty()) config_problems[own.config_problem()].push_back(node);
+    config_problems.add(node, {kConfigNotApplied, own.config_problem()});
     fitness.has_drill |= own.has_drill();
     const std::uint64_t lacking = own.lacks_to_go_back_bytes();
     if (lacking != 0) {
       fitness.problems.push_back(
-          fmt::format("{}: has no room to go back to an earlier cut: free {}", node,
-                      config::format_size(lacking)));
+          {kDiskFull, fmt::format("{}: has no room to go back to an earlier cut: free {}", node,
+                                  config::format_size(lacking))});
     }
     const bool must_go_back = !answers.highest.members().partings().empty();
     if (own.has_no_room_to_promote() || (lacking != 0 && must_go_back)) full.push_back(node);
@@ -77,7 +84,8 @@ Fitness fitness_of(const std::string& site, const Answers& answers) {
   }
   if (!full.empty()) {
     fitness.obstacle = fmt::format("the disk of {} has no room for a promotion", name_a_few(full));
-    fitness.problems.push_back(fitness.obstacle + ": free space there");
+    fitness.obstacle_code = kDiskFull;
+    fitness.problems.push_back({kDiskFull, fitness.obstacle + ": free space there"});
   }
   const std::string etcd_name = "the etcd of " + site;
   const proto::Fitness::Etcd* etcd = best_account_of_etcd(answers);
@@ -86,9 +94,7 @@ Fitness fitness_of(const std::string& site, const Answers& answers) {
   }
   judge_certificates(certificates, fitness);
   if (etcd != nullptr) judge_etcd(etcd_name, *etcd, fitness);
-  for (const auto& [problem, nodes] : config_problems) {
-    fitness.problems.push_back(name_a_few(nodes) + ": " + problem);
-  }
+  config_problems.append_to(fitness.problems);
   return fitness;
 }
 

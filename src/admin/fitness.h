@@ -4,6 +4,7 @@
 #include <chrono>
 #include <optional>
 
+#include "admin/problem.h"
 #include "admin/survey.h"
 
 namespace tidemark::admin {
@@ -15,12 +16,13 @@ inline constexpr const char* kRenewalAdvice =
 struct Fitness {
   // Why `promote` would fail here even with a whole image. Empty if nothing is known against it.
   std::string obstacle;
+  Code obstacle_code{};
   bool is_etcd_the_only_obstacle = false;
   bool has_drill = false;
   std::optional<std::chrono::seconds> certificate_time_left;  // The least, with etcd's.
   std::optional<std::size_t> silent_etcd_members;             // None if no node has asked them.
   std::map<std::string, std::string> exports_in_use;          // The node of each.
-  std::vector<std::string> problems;
+  Problems problems;
 };
 
 Fitness fitness_of(const std::string& site, const Answers& answers);

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <set>
 
+#include "admin/grouped.h"
+#include "admin/problem_code.h"
 #include "admin/site_status.h"
 #include "wire/images.h"
 
@@ -41,12 +43,13 @@ HistoryHealth history_health_of(const config::Config& config, const Answers& sta
             wire::is_left_behind(standby.highest, wire::shard_id(shard)));
   };
   std::map<std::string, Held> shards;
-  std::map<std::string, std::vector<std::string>> ailing;
+  Grouped ailing;
   for (const proto::NodeStatus& answer : std::views::values(standby.nodes)) {
     if (answer.record().epoch().number() != standby.highest.epoch().number()) continue;
     for (const proto::ShardStatus& copy : answer.shards()) {
       const proto::History& history = copy.history();
-      if (!history.problem().empty()) ailing[history.problem()].push_back(copy.name());
+      ailing.add(copy.name(), {Code::kHistoryShort, history.problem()});
+      ailing.add(copy.name(), {Code::kSnapshotEnding, history.snapshot_problem()});
       if (!copy.has_history() || !counts(copy.name())) continue;
       Held& held = shards[copy.name()];
       held.reach = std::max(held.reach, Nanos{history.reach_ns()});
@@ -59,13 +62,11 @@ HistoryHealth history_health_of(const config::Config& config, const Answers& sta
       std::ssize(shards) == std::ranges::count_if(std::views::keys(config.shards), counts)) {
     health.reach = std::ranges::min(std::views::values(shards), {}, &Held::reach).reach;
   }
-  for (const auto& [problem, names] : ailing) {
-    health.problems.push_back(name_a_few(names) + ": " + problem);
-  }
+  ailing.append_to(health.problems);
   if (const auto lacking = out_of_step(shards); !lacking.empty()) {
     health.problems.push_back(
-        name_a_few(lacking) +
-        ": lacks the latest points of the history, so the whole site cannot go back to those");
+        {Code::kHistoryShort, name_a_few(lacking) + ": lacks the latest points of the history, so "
+                                                    "the whole site cannot go back to those"});
   }
   return health;
 }

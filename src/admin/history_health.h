@@ -2,9 +2,8 @@
 #pragma once
 
 #include <optional>
-#include <string>
-#include <vector>
 
+#include "admin/problem.h"
 #include "admin/survey.h"
 
 namespace tidemark::admin {
@@ -12,8 +11,7 @@ namespace tidemark::admin {
 struct HistoryHealth {
   // How far back every shard can go. Zero without a history, and none if no copy of one answers.
   std::optional<Nanos> reach;
-  std::vector<std::string>
-      problems;  // Why it, or a snapshot, is or will be less than was asked for.
+  Problems problems;  // Why it, or a snapshot, is or will be less than was asked for.
 };
 
 HistoryHealth history_health_of(const config::Config& config, const Answers& standby);

@@ -5,7 +5,6 @@
 #include "admin/orders.h"
 #include "admin/whereabouts.h"
 #include "wire/owners.h"
-#include "wire/sickness.h"
 
 namespace tidemark::admin {
 namespace {
@@ -98,7 +97,7 @@ class Errand {
         const std::string why = is_away ? move.to + " does not answer" : place_of(move).obstacle;
         if (why.empty()) continue;
         obstacle = fmt::format("shard {} cannot be handed over, as {}", move.shard, why);
-        has_progressed |= status_.local_copies.at(move.shard).problem() == wire::kCopyCatchesUp;
+        has_progressed |= status_.local_copies.at(move.shard).is_catching_up();
       }
       if (obstacle.empty()) return {};
       if (obstacles.insert(obstacle).second || has_progressed) deadline = desk_.now() + kPatience;

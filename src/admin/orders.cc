@@ -57,7 +57,7 @@ bool is_deposed_unheard(env::Network& network, const std::string& site, const wi
 
 std::string causes_of(const SiteStatus& status) {
   std::string text;
-  for (const std::string& problem : status.problems) text += "\n  " + problem;
+  for (const Problem& problem : status.problems) text += fmt::format("\n  {}", problem);
   return text;
 }
 

@@ -7,11 +7,14 @@
 #include <ranges>
 #include <set>
 
+#include "admin/problem_code.h"
 #include "admin/versions.h"
 #include "config/quantity.h"
 
 namespace tidemark::admin {
 namespace {
+
+using enum Code;
 
 constexpr std::size_t kEtcdMembersToLoseOne = 3;
 constexpr Nanos kKeepingNotice = 2h;
@@ -80,12 +83,13 @@ void assess_stall(const config::Config& config, Outlook& outlook) {
   outlook.stall = find_stall(config, {here, *outlook.seen.here.answers}, there ? &*there : nullptr);
   const std::string versions =
       describe_unlike_versions(*outlook.seen.here.answers, outlook.seen.there.answers.get());
-  if (!versions.empty() && !(outlook.stall && outlook.stall->text == versions)) {
-    here.problems.insert(here.problems.begin(), versions);
+  if (!versions.empty() && !(outlook.stall && outlook.stall->code == kVersionsDiffer)) {
+    here.problems.insert(here.problems.begin(), {kVersionsDiffer, versions});
   }
-  if (!outlook.stall || !outlook.stall->is_fault()) return;
-  here.problems.insert(here.problems.begin(),
-                       "the recovery point is held up: " + outlook.stall->text);
+  if (!outlook.stall || !outlook.stall->is_fault) return;
+  here.problems.insert(
+      here.problems.begin(),
+      {outlook.stall->code, "the recovery point is held up: " + outlook.stall->text});
   here.slowest_shard.clear();
   if (outlook.stall->stops_commits && here.state == State::kCatchingUp)
     here.state = State::kStalled;
@@ -135,17 +139,19 @@ void assess_images(Outlook& outlook) {
     }
   }
   if (outlook.keeping && outlook.keeping->time_left.value_or(kKeepingNotice) < kKeepingNotice) {
-    here.problems.insert(here.problems.begin(),
-                         fmt::format("{}: has room to keep the whole image for about {} more: free "
-                                     "space, or give that image up with `tidemark detach`",
-                                     outlook.keeping->fullest_node,
-                                     config::format_duration(*outlook.keeping->time_left)));
+    here.problems.insert(
+        here.problems.begin(),
+        {kDiskFull, fmt::format("{}: has room to keep the whole image for about {} more: free "
+                                "space, or give that image up with `tidemark detach`",
+                                outlook.keeping->fullest_node,
+                                config::format_duration(*outlook.keeping->time_left))});
   }
   if (!here.newest) return;
-  here.problems.insert(here.problems.begin(),
-                       fmt::format("{}: left behind with {}, so only the whole image has them",
-                                   name_a_few(here.newest->left_behind),
-                                   name_a_few(here.newest->shards_left_behind)));
+  here.problems.insert(
+      here.problems.begin(),
+      {kLeftBehind, fmt::format("{}: left behind with {}, so only the whole image has them",
+                                name_a_few(here.newest->left_behind),
+                                name_a_few(here.newest->shards_left_behind))});
 }
 
 void assess_history(const config::Config& config, Outlook& outlook) {
@@ -386,47 +392,50 @@ std::string_view to_string(Health health) {
 Verdict judge(const Outlook& outlook, Nanos max_lag) {
   using enum Health;
   const SiteStatus& status = outlook.here;
-  if (!answers(status)) return {kUnknown, "the site does not answer"};
+  if (!answers(status)) return {kUnknown, {kNodeSilent, "the site does not answer"}};
   if (status.role == wire::Role::kDeposed || status.state == State::kUnreplicated ||
       usurper(outlook) != nullptr) {
-    return {kCritical, "the group is not replicating"};
+    return {kCritical,
+            {usurper(outlook) != nullptr ? kOldEpoch : kNoStandby, "the group is not replicating"}};
   }
   if (outlook.has_no_standby) {
-    return {kCritical, "there is no standby until the other site has rejoined"};
+    return {kCritical, {kNoStandby, "there is no standby until the other site has rejoined"}};
   }
   for (const SiteStatus* site : {&status, unpromotable_standby(outlook)}) {
     if (site != nullptr && site->has_image && !site->fitness.obstacle.empty()) {
-      return {kCritical, site->fitness.obstacle};
+      return {kCritical, {site->fitness.obstacle_code, site->fitness.obstacle}};
     }
   }
   const SiteStatus* in_doubt = standby_in_doubt(outlook);
   if ((!status.shards_without_image.empty() && in_doubt == nullptr) ||
       unpromotable_standby(outlook) != nullptr) {
-    return {kCritical, "the standby has no image to promote"};
+    return {kCritical, {kNoImage, "the standby has no image to promote"}};
   }
   if (!status.coverage.unprotected_volumes.empty()) {
-    return {kCritical, "some volumes are not protected"};
+    return {kCritical, {kUnprotected, "some volumes are not protected"}};
   }
   if (status.lag.value_or(outlook.unconfirmed_lag.value_or(0ns)) > max_lag) {
-    return {kCritical, "the lag is over " + config::format_duration(max_lag)};
+    return {kCritical, {kLagHigh, "the lag is over " + config::format_duration(max_lag)}};
   }
   if (!outlook.unserved_databases.empty()) {
-    return {kCritical, "these databases are not served: " + name_a_few(outlook.unserved_databases)};
+    return {
+        kCritical,
+        {kNotServed, "these databases are not served: " + name_a_few(outlook.unserved_databases)}};
   }
-  if (!status.lag) return {kUnknown, "the lag is unknown"};
+  if (!status.lag) return {kUnknown, {kLagHigh, "the lag is unknown"}};
   if (!status.coverage.unconfirmed_volumes.empty()) {
-    return {kUnknown, "it is unknown whether some volumes are protected"};
+    return {kUnknown, {kUnprotected, "it is unknown whether some volumes are protected"}};
   }
-  if (in_doubt != nullptr) return {kUnknown, in_doubt->promotion_doubt};
+  if (in_doubt != nullptr) return {kUnknown, {kNoImage, in_doubt->promotion_doubt}};
   if (!status.problems.empty()) return {kWarning, status.problems.front()};
   if (outlook.there && !outlook.there->fitness.problems.empty()) {
     return {kWarning, outlook.there->fitness.problems.front()};
   }
   if (status.state != State::kStreaming) {
-    return {kWarning, fmt::format("the state is {}", to_string(status.state))};
+    return {kWarning, {kLagHigh, fmt::format("the state is {}", to_string(status.state))}};
   }
-  if (!outlook.exposures.empty()) return {kWarning, outlook.exposures.front()};
-  if (!outlook.survives_one_loss) return {kWarning, "the other site does not answer"};
+  if (!outlook.exposures.empty()) return {kWarning, {kAtRisk, outlook.exposures.front()}};
+  if (!outlook.survives_one_loss) return {kWarning, {kLinkDown, "the other site does not answer"}};
   return {};
 }
 

@@ -67,7 +67,7 @@ std::string_view to_string(Health health);
 
 struct Verdict {
   Health health = Health::kOk;
-  std::string reason;  // Empty if all is well.
+  Problem reason;  // It has no text if all is well.
 };
 inline constexpr Nanos kPromisedLag = 30s;
 Verdict judge(const Outlook& outlook, Nanos max_lag);

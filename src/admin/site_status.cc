@@ -11,43 +11,26 @@
 #include "admin/added_since.h"
 #include "admin/best_copies.h"
 #include "admin/block_health.h"
+#include "admin/grouped.h"
 #include "admin/history_health.h"
 #include "admin/lag.h"
 #include "admin/older_image.h"
+#include "admin/problem_code.h"
 #include "admin/whereabouts.h"
 #include "config/quantity.h"
 #include "group/placement.h"
 #include "wire/images.h"
 #include "wire/pack.h"
-#include "wire/sickness.h"
 
 namespace tidemark::admin {
 namespace {
 
+using enum Code;
 using Shard = proto::ShardStatus;
 using Shards = std::map<std::string, const Shard*>;
 
 constexpr Nanos kStreamingLag = 1s;
 constexpr const char* kOnlyGoodCopy = "holds the only good copy of a shard";
-
-// Many shards or nodes usually share one cause, and are then listed on one line.
-class Problems {
- public:
-  void add(const std::string& who, const std::string& what) {
-    if (what.empty()) return;
-    std::vector<std::string>& names = names_[what];
-    if (std::ranges::count(names, who) == 0) names.push_back(who);
-  }
-  std::vector<std::string> lines() const {
-    std::vector<std::string> lines;
-    lines.reserve(names_.size());
-    for (const auto& [what, who] : names_) lines.push_back(name_a_few(who) + ": " + what);
-    return lines;
-  }
-
- private:
-  std::map<std::string, std::vector<std::string>> names_;
-};
 
 // A node that is still in an older epoch says nothing about this one.
 bool is_in_old_epoch(const proto::NodeStatus& node, const Answers& answers) {
@@ -81,23 +64,33 @@ bool hears_its_source(const std::string& name, const Answers& answers) {
   });
 }
 
-std::vector<std::string> problems_of(const std::string& site, const Answers& answers) {
-  Problems problems;
-  for (const auto& [node, reason] : answers.silent) problems.add(node, reason);
+// A node of an earlier release names no code.
+Code code_of(const Shard& shard) {
+  if (const auto code = code_named(shard.problem_code())) return *code;
+  if (shard.phase() == Shard::STOPPED) return shard.is_absent() ? kHostAway : kShardStopped;
+  return shard.phase() == Shard::STARTING ? kShardStarting : kNotShipping;
+}
+
+void note_problems(const std::string& site, const Answers& answers, Problems& all) {
+  Grouped problems;
+  for (const auto& [node, reason] : answers.silent) problems.add(node, {kNodeSilent, reason});
   for (const auto& [node, status] : answers.nodes) {
-    problems.add(node, status.problem());
-    for (const std::string& why : status.stopped_second_copies()) problems.add(node, why);
+    problems.add(node, {code_named(status.problem_code()).value_or(kNoLeader), status.problem()});
+    for (const std::string& why : status.stopped_second_copies()) {
+      problems.add(node, {kCopyStopped, why});
+    }
     if (is_in_old_epoch(status, answers)) {
       const bool was_source = wire::role_of(status.record(), site) == wire::Role::kSource;
-      problems.add(node,
-                   fmt::format("has not heard of epoch {} yet{}", answers.highest.epoch().number(),
-                               was_source ? ", and may still take writes" : ""));
+      problems.add(node, {kOldEpoch, fmt::format("has not heard of epoch {} yet{}",
+                                                 answers.highest.epoch().number(),
+                                                 was_source ? ", and may still take writes" : "")});
     }
     for (const std::string& shard : status.cuts().blocking_shards()) {
-      problems.add(shard, "misses every cut, so none completes");
+      problems.add(shard, {kMachineSick, "misses every cut, so none completes"});
     }
     if (status.cuts().has_held_long_lately()) {
-      problems.add(node, "has held writes for over 2 ms, as its clock bound was too wide");
+      problems.add(node,
+                   {kLongHolds, "has held writes for over 2 ms, as its clock bound was too wide"});
     }
     std::uint64_t wanted = 0;
     bool is_all = true;
@@ -106,19 +99,22 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
       if (shard.is_absent() && !wire::is_member(answers.highest, shard.name())) continue;
       const bool is_untended = shard.is_absent() && !shard.is_stand_in();
       if (const Shard* own = is_untended ? find_starting(answers, shard.name()) : nullptr) {
-        if (own->problem().empty()) problems.add(shard.name(), "is still starting");
+        if (own->problem().empty())
+          problems.add(shard.name(), {kShardStarting, "is still starting"});
         continue;
       }
-      problems.add(shard.name(), shard.problem());
-      problems.add(shard.name(), shard.backlog_problem());
-      problems.add(node, shard.sickness());
+      problems.add(shard.name(), {code_of(shard), shard.problem()});
+      problems.add(shard.name(), {kDiskFull, shard.backlog_problem()});
+      problems.add(node,
+                   {shard.space_wanted_bytes() != 0 ? kDiskFull : kMachineSick, shard.sickness()});
       for (const std::string& partner : shard.awaited_shards()) {
-        problems.add(shard.name(), "has moved, and the databases that it shares with " + partner +
-                                       " wait for that shard to serve");
+        problems.add(shard.name(), {kHandover, "has moved, and the databases that it shares with " +
+                                                   partner + " wait for that shard to serve"});
       }
-      for (const std::string& problem : block_problems(shard)) problems.add(node, problem);
+      for (const Problem& problem : block_problems(shard)) problems.add(node, problem);
       if (shard.phase() == Shard::QUIESCED) {
-        problems.add(shard.name(), "takes no writes: finish the switchover, or --cancel it");
+        problems.add(shard.name(), {kSwitchoverUnfinished,
+                                    "takes no writes: finish the switchover, or --cancel it"});
       }
       if (shard.space_wanted_bytes() == 0) continue;
       wanted += shard.space_wanted_bytes();
@@ -127,10 +123,11 @@ std::vector<std::string> problems_of(const std::string& site, const Answers& ans
     }
     if (wanted == 0) continue;
     problems.add(node,
-                 fmt::format("the disk is full: free {}{} for shard {}", is_all ? "" : "at least ",
-                             config::format_size(wanted), fmt::join(waiting, ", ")));
+                 {kDiskFull,
+                  fmt::format("the disk is full: free {}{} for shard {}", is_all ? "" : "at least ",
+                              config::format_size(wanted), fmt::join(waiting, ", "))});
   }
-  return problems.lines();
+  problems.append_to(all);
 }
 
 struct Copy {
@@ -176,8 +173,7 @@ Shard merge(const std::vector<Copy>& copies) {
 
 // Of copies with the same image, the greatest is to own the shard.
 std::pair<bool, bool> aptness(const Copy& copy, const std::string& home, const SiteStatus& status) {
-  const bool hangs =
-      status.role == wire::Role::kStandby && copy.shard->sickness() == wire::kDiskHangs;
+  const bool hangs = status.role == wire::Role::kStandby && copy.shard->disk_hangs();
   return {!hangs, copy.node == home};
 }
 
@@ -196,8 +192,8 @@ std::string prospect_of(const proto::LocalCopy& copy) {
 }
 
 void note_local_copies(const config::Config& config, const Copies& copies, SiteStatus& status,
-                       Problems& exposures) {
-  Problems problems;
+                       Grouped& exposures) {
+  Grouped problems;
   for (const auto& [name, shard] : config.shards) {
     const std::string node = group::Placement(config, status.epoch, shard).lasting_copy();
     if (node.empty()) continue;
@@ -206,23 +202,24 @@ void note_local_copies(const config::Config& config, const Copies& copies, SiteS
       voices.push_back(copy.shard);
     }
     const proto::LocalCopy& local = status.local_copies[name] = merge_local_copy(node, voices);
-    if (std::ranges::any_of(voices, &Shard::is_absent)) problems.add(name, prospect_of(local));
+    if (std::ranges::any_of(voices, &Shard::is_absent))
+      problems.add(name, {kHandover, prospect_of(local)});
     if (!local.problem().empty()) {
-      exposures.add(name, "has no current local copy: " + local.problem());
+      exposures.add(name, {kAtRisk, "has no current local copy: " + local.problem()});
     } else if (!local.obstacle().empty()) {
-      exposures.add(name, "could not be handed over now, as " + local.obstacle());
+      exposures.add(name, {kAtRisk, "could not be handed over now, as " + local.obstacle()});
     }
   }
-  std::ranges::move(problems.lines(), std::back_inserter(status.problems));
+  problems.append_to(status.problems);
 }
 
 void locate_shards(const config::Config& config, const Copies& copies, const Answers& answers,
                    SiteStatus& status) {
-  Problems exposures;
+  Grouped exposures;
   for (const auto& [name, all] : copies) {
     std::vector<Copy> good;
     for (const auto& [node, shard] : all) {
-      exposures.add(node, shard->exposure());
+      exposures.add(node, {kAtRisk, shard->exposure()});
       const bool counts = status.role == wire::Role::kStandby   ? shard->is_in_step()
                           : status.role == wire::Role::kDeposed ? shard->phase() == Shard::FENCED
                                                                 : !shard->is_absent();
@@ -235,30 +232,33 @@ void locate_shards(const config::Config& config, const Copies& copies, const Ans
                                    return aptness(copy, home, status);
                                  }).node;
     if (status.role == wire::Role::kStandby && good.size() == 1) {
-      exposures.add(good.front().node, kOnlyGoodCopy);
+      exposures.add(good.front().node, {kAtRisk, kOnlyGoodCopy});
     }
   }
   // Also of a detached shard, and of the cuts that are kept.
   for (const auto& [name, nodes] : best_copies(answers)) {
     if (status.role == wire::Role::kStandby && config.shards.contains(name) && nodes.size() == 1) {
-      exposures.add(*nodes.begin(), kOnlyGoodCopy);
+      exposures.add(*nodes.begin(), {kAtRisk, kOnlyGoodCopy});
     }
   }
   if (status.role == wire::Role::kSource) note_local_copies(config, copies, status, exposures);
-  status.exposures = exposures.lines();
+  Problems risks;
+  exposures.append_to(risks);
+  for (Problem& risk : risks) status.exposures.push_back(std::move(risk.text));
 }
 
 // For a moment both answer, and the shard does not count as serving.
 void note_returns(const Copies& copies, const Shards& shards, SiteStatus& status) {
-  Problems returning;
+  Grouped returning;
   for (const auto& [name, shard] : shards) {
     auto is_coming_back = [](const Copy& copy) {
       return !copy.shard->is_absent() && copy.shard->phase() != Shard::STOPPED;
     };
     if (!shard->is_stand_in() || std::ranges::none_of(copies.at(name), is_coming_back)) continue;
-    returning.add(name, "its node is back, but the leader still stands in for it");
+    returning.add(name,
+                  {kShardStarting, "its node is back, but the leader still stands in for it"});
   }
-  std::ranges::move(returning.lines(), std::back_inserter(status.problems));
+  returning.append_to(status.problems);
 }
 
 void note_fencing(const config::Config& config, const Answers& answers, SiteStatus& status) {
@@ -268,7 +268,8 @@ void note_fencing(const config::Config& config, const Answers& answers, SiteStat
     if (!status.node_of_shard.contains(name) && !added.contains(name)) unready.push_back(name);
   }
   if (!unready.empty()) {
-    status.problems.push_back(name_a_few(unready) + ": no fenced node has its last writes ready");
+    status.problems.push_back(
+        {kSalvageUnready, name_a_few(unready) + ": no fenced node has its last writes ready"});
   }
   if (answers.nodes.empty()) return;
   auto is_under_way = [&](const auto& entry) {
@@ -284,8 +285,8 @@ void doubt_unconfirmed_disks(const Answers& answers, SiteStatus& status) {
   auto has_only_its_disk = [](const auto& entry) { return entry.second.has_only_its_disk(); };
   if (!std::ranges::all_of(answers.nodes, has_only_its_disk)) return;
   status.is_promotable = false;
-  status.problems.emplace_back(
-      "no node has heard from etcd since it started, so the image may be an old one");
+  status.problems.push_back(
+      {kEtcdDown, "no node has heard from etcd since it started, so the image may be an old one"});
 }
 
 bool takes_writes(const Shard& shard) {
@@ -336,9 +337,8 @@ void set_outsiders_aside(const config::Config& config, const wire::SiteRecord& r
     for (const Copy& copy : found->second) all.push_back(copy.shard);
   }
   status.coverage = coverage_of(config, record, all);
-  for (std::string& line : status.coverage.problems(status.role == wire::Role::kSource)) {
-    status.problems.push_back(std::move(line));
-  }
+  std::ranges::move(status.coverage.problems(status.role == wire::Role::kSource),
+                    std::back_inserter(status.problems));
   for (const std::string& name : status.coverage.outside_shards) {
     const auto outsider = copies.extract(name);
     if (!outsider || status.role != wire::Role::kStandby) continue;
@@ -448,10 +448,9 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
                     .role = wire::role_of(answers.highest, site),
                     .epoch = answers.highest.epoch(),
                     .committed_cut = answers.highest.committed().number(),
-                    .problems = problems_of(site, answers),
                     .fitness = fitness_of(site, answers)};
-  status.problems.insert(status.problems.begin(), status.fitness.problems.begin(),
-                         status.fitness.problems.end());
+  status.problems = status.fitness.problems;
+  note_problems(site, answers, status.problems);
   // That would be a commit among its own second copies.
   if (status.role == wire::Role::kSource) status.committed_cut = 0;
   Copies copies;
@@ -511,8 +510,9 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
   if (is_standby && !status.has_image) status.older_image = older_image(config, answers);
   if (status.older_image) {
     status.problems.push_back(
-        fmt::format("only an older image can be promoted: see `tidemark promote --image {}`",
-                    option_for(*status.older_image)));
+        {kNoImage,
+         fmt::format("only an older image can be promoted: see `tidemark promote --image {}`",
+                     option_for(*status.older_image))});
   }
   status.is_promotable = status.has_image && status.fitness.obstacle.empty();
   if (status.has_image) doubt_unconfirmed_disks(answers, status);

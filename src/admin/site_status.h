@@ -8,6 +8,7 @@
 
 #include "admin/coverage.h"
 #include "admin/fitness.h"
+#include "admin/problem.h"
 #include "admin/survey.h"
 #include "admin/two_images.h"
 #include "config/config.h"
@@ -53,7 +54,7 @@ struct SiteStatus {
   std::string slowest_shard;  // The one that holds the group back, if any does.
   std::string leader;
   std::vector<std::string> shards_without_image;  // Or whose node does not answer.
-  std::vector<std::string> problems;
+  Problems problems;
   Fitness fitness;
   // The fields above speak of the shards that the cuts cover, and this of the rest.
   Coverage coverage;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/problem_code.h"
 #include "admin/versions.h"
 #include "config/quantity.h"
 #include "group/placement.h"
@@ -11,16 +12,17 @@
 namespace tidemark::admin {
 namespace {
 
+using enum Code;
 using Shard = proto::ShardStatus;
 using Found = std::optional<Stall>;
 
-Stall blame(const std::string& node, std::string_view what, bool stops_commits = true) {
-  return {node, fmt::format("machine {}: {}", node, what), stops_commits};
+Stall blame(Code code, const std::string& node, std::string_view what, bool stops_commits = true) {
+  return {code, node, fmt::format("machine {}: {}", node, what), stops_commits};
 }
 
 Found blame_etcd(const SiteView& site) {
   if (!site.status.fitness.is_etcd_the_only_obstacle) return {};
-  return Stall{"etcd", site.status.fitness.obstacle};
+  return Stall{kEtcdDown, "etcd", site.status.fitness.obstacle};
 }
 
 const Shard* copy_at(const SiteView& site, const std::string& node, const std::string& shard) {
@@ -32,12 +34,14 @@ const Shard* copy_at(const SiteView& site, const std::string& node, const std::s
 
 // What keeps this node from doing its part for the shard, as far as it can tell.
 Found examine(const SiteView& site, const std::string& node, const std::string& shard) {
-  if (site.answers.silent.contains(node)) return blame(node, "it does not answer");
+  if (site.answers.silent.contains(node)) return blame(kNodeSilent, node, "it does not answer");
   const Shard* copy = copy_at(site, node, shard);
   if (copy == nullptr) return {};
-  if (copy->space_wanted_bytes() > 0) return blame(node, "its disk is full");
-  if (copy->phase() == Shard::STOPPED) return blame(node, shard + " has stopped");
-  if (!copy->sickness().empty()) return blame(node, copy->sickness(), false);
+  if (copy->space_wanted_bytes() > 0) return blame(kDiskFull, node, "its disk is full");
+  if (copy->phase() == Shard::STOPPED)
+    return blame(code_named(copy->problem_code()).value_or(kShardStopped), node,
+                 shard + " has stopped");
+  if (!copy->sickness().empty()) return blame(kMachineSick, node, copy->sickness(), false);
   return {};
 }
 
@@ -70,7 +74,8 @@ Found blame_laggard(const config::Config& config, const SiteView& site) {
   for (const auto& [node, answer] : site.answers.nodes) {
     for (const std::string& name : answer.cuts().blocking_shards()) {
       if (!config.shards.contains(name)) continue;
-      return blame(group::Placement(config, site.status.epoch, config.shards.at(name)).owner(),
+      return blame(kMachineSick,
+                   group::Placement(config, site.status.epoch, config.shards.at(name)).owner(),
                    "it misses every cut, so its network or its processor is slow");
     }
   }
@@ -94,7 +99,8 @@ Found blame_network(const SiteView& source) {
   for (const auto& [node, answer] : source.answers.nodes) {
     for (const Shard& shard : answer.shards()) {
       if (shard.phase() != Shard::SERVING || shard.is_connected() || shard.is_outsider()) continue;
-      return blame(node, fmt::format("{} does not reach the other site", shard.name()));
+      return blame(kNotShipping, node,
+                   fmt::format("{} does not reach the other site", shard.name()));
     }
   }
   return {};
@@ -112,9 +118,10 @@ Found blame_path(const SiteView& source) {
     }
   }
   if (least.value_or(0ns) < kStallAfter) return {};
-  return Stall{"link", fmt::format("the link connects, but has delivered no data for {}: see "
-                                   "whether it drops large packets (its MTU)",
-                                   config::format_duration(*least))};
+  return Stall{kLinkDown, "link",
+               fmt::format("the link connects, but has delivered no data for {}: see "
+                           "whether it drops large packets (its MTU)",
+                           config::format_duration(*least))};
 }
 
 bool is_stalled(const SiteStatus& status) {
@@ -140,7 +147,7 @@ Found find_stall(const config::Config& config, const SiteView& here, const SiteV
   const std::string versions =
       describe_unlike_versions(here.answers, there != nullptr ? &there->answers : nullptr);
   auto unless_versions_differ = [&](Stall guess) {
-    return versions.empty() ? std::move(guess) : Stall{"version", versions};
+    return versions.empty() ? std::move(guess) : Stall{kVersionsDiffer, "version", versions};
   };
   for (const SiteView* site : sites) {
     if (here.status.state == State::kDisconnected && has_well_machine(*site)) continue;
@@ -149,10 +156,11 @@ Found find_stall(const config::Config& config, const SiteView& here, const SiteV
   }
   if (here.status.state == State::kDisconnected) {
     if (!versions.empty() && (there == nullptr || sites.size() == 2))
-      return Stall{"version", versions};
+      return Stall{kVersionsDiffer, "version", versions};
     const std::string& other = config.other_site(here.status.site);
-    return Stall{"link", fmt::format("the link to {} is down{}", other,
-                                     sites.size() == 1 ? ", or that site is" : "")};
+    return Stall{kLinkDown, "link",
+                 fmt::format("the link to {} is down{}", other,
+                             sites.size() == 1 ? ", or that site is" : "")};
   }
   for (const SiteView* site : sites) {
     if (Found found = blame_path(*site)) return found;
@@ -161,14 +169,18 @@ Found find_stall(const config::Config& config, const SiteView& here, const SiteV
   for (const SiteView* site : sites) {
     const SiteStatus& status = site->status;
     if (status.state != State::kCatchingUp && status.state != State::kCopying) continue;
-    return Stall{"backlog",
-                 "the link has " + config::format_size(status.backlog_bytes) + " to carry", false};
+    return Stall{.code = kLagHigh,
+                 .cause = "backlog",
+                 .text = "the link has " + config::format_size(status.backlog_bytes) + " to carry",
+                 .stops_commits = false,
+                 .is_fault = false};
   }
   for (const SiteView* site : sites) {
     if (Found found = blame_etcd(*site)) return found;
   }
-  return unless_versions_differ({"unknown", sites.size() == 1 ? "the cause is not in this site"
-                                                              : "no node knows of a cause"});
+  return unless_versions_differ(
+      {kLagHigh, "unknown",
+       sites.size() == 1 ? "the cause is not in this site" : "no node knows of a cause"});
 }
 
 }  // namespace tidemark::admin

@@ -11,11 +11,11 @@ namespace tidemark::admin {
 inline constexpr Nanos kStallAfter = 5s;
 
 struct Stall {
+  Code code{};
   std::string cause;  // A node's name, or "etcd", "link", "version", "backlog" or "unknown".
   std::string text;
   bool stops_commits = true;  // Else they may only be slow.
-
-  bool is_fault() const { return cause != "backlog"; }
+  bool is_fault = true;       // Else it is only a backlog.
 };
 
 struct SiteView {

@@ -48,7 +48,8 @@ List list(std::string_view label, const std::vector<std::string>& lines, std::si
 }
 
 List list_problems(const admin::Outlook& outlook, bool shows_all) {
-  return list("problem", outlook.here.problems, shows_all ? SIZE_MAX : kListRows);
+  const admin::Problems& problems = outlook.here.problems;
+  return list("problem", {problems.begin(), problems.end()}, shows_all ? SIZE_MAX : kListRows);
 }
 
 std::string describe_link(const admin::Outlook& outlook) {
@@ -225,7 +226,7 @@ std::string prospects_as_text(const admin::Outlook& outlook, bool shows_all) {
 
 std::string verdict_as_text(const admin::Outlook& outlook, const admin::Verdict& verdict) {
   std::string text = fmt::format("{}: {}", to_string(verdict.health), headline(outlook));
-  if (!verdict.reason.empty()) text += " (" + verdict.reason + ")";
+  if (verdict.health != admin::Health::kOk) text += fmt::format(" ({})", verdict.reason);
   // A bar starts the performance data, where U stands for unknown.
   std::ranges::replace_if(text, [](char c) { return c == '|' || c == '\n'; }, ' ');
   const std::optional<Nanos>& lag = outlook.here.lag;
@@ -238,6 +239,12 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
   const admin::Answers& answers = *outlook.seen.here.answers;
   const admin::Progress& progress = outlook.progress;
   const admin::BlockTotals blocks = admin::total_blocks(answers);
+  Json problems = Json::array();
+  Json codes = Json::array();
+  for (const admin::Problem& problem : status.problems) {
+    problems.push_back(problem.text);
+    codes.push_back(to_string(problem.code));
+  }
   Json json = standing_of(status);
   json.update(
       {{"committed_cut", status.committed_cut},
@@ -256,7 +263,8 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
        {"backlog_bytes", status.backlog_bytes},
        {"slowest_shard", or_null(status.slowest_shard)},
        {"leader", or_null(status.leader)},
-       {"problems", status.problems},
+       {"problems", problems},
+       {"problem_codes", codes},
        {"unprotected_volumes", status.coverage.unprotected_volumes},
        {"unconfirmed_volumes", status.coverage.unconfirmed_volumes},
        {"unserved_databases", outlook.unserved_databases},
@@ -282,7 +290,8 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
        {"exposures", outlook.exposures},
        {"other_site", outlook.there ? standing_of(*outlook.there) : Json()},
        {"health", to_string(verdict.health)},
-       {"health_reason", or_null(verdict.reason)},
+       {"health_reason", or_null(verdict.reason.text)},
+       {"health_code", verdict.reason.text.empty() ? Json() : Json(to_string(verdict.reason.code))},
        {"asked_at_boot_ns", os::to_boottime(answers.asked_at).count()},
        {"answered_at_boot_ns", os::to_boottime(answers.answered_at).count()}});
   if (details) {

@@ -180,10 +180,11 @@ std::string Keeper::snapshot_problem() const {
 }
 
 void Keeper::describe_problems(admin::proto::ShardStatus& status) const {
-  for (const std::string& problem : {history_problem(), snapshot_problem()}) {
-    if (problem.empty()) continue;
-    std::string& all = *status.mutable_history()->mutable_problem();
-    all.append(all.empty() ? "" : "; ").append(problem);
+  if (const std::string problem = history_problem(); !problem.empty()) {
+    status.mutable_history()->set_problem(problem);
+  }
+  if (const std::string problem = snapshot_problem(); !problem.empty()) {
+    status.mutable_history()->set_snapshot_problem(problem);
   }
 }
 

@@ -19,12 +19,18 @@ bool any_says(const Statements& witnesses, Word at_least) {
   return std::ranges::any_of(witnesses, [=](const auto& one) { return one.word >= at_least; });
 }
 
-std::optional<std::string> who_knows_better(const Disk& disk, const Evidence& evidence) {
-  if (evidence.etcd == Word::kLacks) return "etcd";
+std::optional<Ruling> find_loss(const Disk& disk, const Evidence& evidence) {
+  auto lost = [](const std::string& who) {
+    return Ruling{.verdict = Verdict::kLost, .who_knows = who};
+  };
+  if (evidence.etcd == Word::kLacks) return lost("etcd");
   const auto peer = std::ranges::find(evidence.peers, Word::kLacks, &Statement::word);
-  if (peer != evidence.peers.end()) return peer->who;
-  if (disk.is_home && any_says(evidence.copies, Word::kLacks)) return "the standby";
-  return evidence.accuser;
+  if (peer != evidence.peers.end()) return lost(peer->who);
+  if (disk.is_home && any_says(evidence.copies, Word::kLacks)) {
+    return Ruling{
+        .verdict = Verdict::kLost, .who_knows = "the standby", .lacks_what_standby_has = true};
+  }
+  return evidence.accuser.transform(lost);
 }
 
 bool has_heard_the_site(const Disk& disk, const Evidence& evidence) {
@@ -59,9 +65,7 @@ bool knows_of_a_cut(const Statements& copies) {
 }
 
 Ruling judge(const Disk& disk, const Evidence& evidence) {
-  if (const auto who = who_knows_better(disk, evidence)) {
-    return {.verdict = Verdict::kLost, .who_knows = *who};
-  }
+  if (const auto loss = find_loss(disk, evidence)) return *loss;
   if (!has_heard_the_site(disk, evidence)) return {Verdict::kWait, Awaited::kPeers};
   const bool lacks_word = !evidence.is_site_confirmed && !disk.has_operators_word;
   Ruling unconfirmed{Verdict::kWait, Awaited::kConfirmation};

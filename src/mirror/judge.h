@@ -79,6 +79,7 @@ struct Ruling {
   Awaited awaited = Awaited::kNobody;
   std::string who_knows;  // Of what a lost one lacks.
   bool is_new = false;    // It may serve only once a copy's node has saved that it has begun.
+  bool lacks_what_standby_has = false;  // And neither etcd nor a peer knows of more.
 
   bool operator==(const Ruling&) const = default;
 };

@@ -3,7 +3,6 @@
 #include "base/rules.h"
 #include "ship/batch.h"
 #include "wire/pack.h"
-#include "wire/sickness.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -260,9 +259,13 @@ std::optional<Lsn> LocalFeed::delivered() const {
   return held >= store_.tail() || held == needs_from() ? std::optional(held) : std::nullopt;
 }
 
+bool LocalFeed::is_catching_up() const {
+  return sent_ && (sent_->round() != 0 || taken_ == 0 || !delivered());
+}
+
 std::string LocalFeed::why_not_current() const {
   if (!sent_) return problem_.empty() ? aim_.node + " has not answered yet" : problem_;
-  if (sent_->round() != 0 || taken_ == 0 || !delivered()) return wire::kCopyCatchesUp;
+  if (is_catching_up()) return "it is catching up";
   const bool is_late =
       needs_from_ < awaited_ && env_.clock.steady() - awaited_since_ > kLongestCurrentLag;
   return is_late ? "its disk is slow or full" : "";

@@ -46,6 +46,7 @@ class LocalFeed {
     return sent_ ? std::optional(needs_from_) : std::nullopt;
   }
   std::string why_not_current() const;  // Empty if it is.
+  bool is_catching_up() const;          // It is not current, and needs only time.
   bool is_unwell() const { return last_ack_ && last_ack_->is_sick(); }
 
   // As in ship::Sender.

@@ -24,6 +24,10 @@ std::string StandIn::obstacle() const {
   return to_standby_.obstacle().empty() ? watch_.obstacle() : to_standby_.obstacle();
 }
 
+bool StandIn::awaits_confirm() const {
+  return to_standby_.obstacle().empty() && !watch_.obstacle().empty();
+}
+
 std::string StandIn::why_local_copy_is_not_current() const {
   if (!to_local_copy_) return "nothing feeds it";
   if (to_local_copy_->has_delivered()) return watch_.obstacle();

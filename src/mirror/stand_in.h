@@ -26,6 +26,7 @@ class StandIn {
   ship::SenderStatus status() const { return to_standby_.status(); }
   // Why the recovery point cannot advance until the shard's node is back. Empty if it can.
   std::string obstacle() const;
+  bool awaits_confirm() const;  // That obstacle is one that `tidemark confirm` clears.
   // Empty if the local copy durably holds exactly the seal, and nothing speaks against that seal.
   std::string why_local_copy_is_not_current() const;
   Estate estate() const;

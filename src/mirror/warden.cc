@@ -244,7 +244,7 @@ std::vector<AbsentShard> Warden::absent_shards() const {
                       is_overdue ? obstacle_of(shard, state) : "",
                       state.stand_in ? state.stand_in->why_local_copy_is_not_current()
                                      : "nobody knows where the shard's writes end",
-                      *prospect_of(shard)});
+                      *prospect_of(shard), state.stand_in && state.stand_in->awaits_confirm()});
   }
   return shards;
 }

@@ -34,6 +34,7 @@ struct AbsentShard {
   std::string obstacle;                        // Why it stalls the recovery point, if it does.
   std::string why_local_copy_is_not_current;
   Prospect handover;
+  bool awaits_confirm = false;
 };
 
 class Warden {

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "admin/problem_code.h"
 #include "base/rules.h"
 #include "group/placement.h"
 #include "source/exports.h"
@@ -226,10 +227,13 @@ void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
                                                        : ShardStatus::STARTING);
   if (is_held_back()) {
     status.set_phase(ShardStatus::STOPPED);
-    status.set_problem(
-        "its folder may be older than its adopted volumes, and only etcd can tell: start that");
+    admin::set_problem(
+        status,
+        {admin::Code::kEtcdDown,
+         "its folder may be older than its adopted volumes, and only etcd can tell: start that"});
   }
-  if (is_judged() && is_lost_disk()) status.set_problem(kLostDisk);
+  if (is_judged() && is_lost_disk())
+    admin::set_problem(status, {admin::Code::kSalvageUnready, kLostDisk});
   status.set_wrote_until_fenced(state().quiesced_epoch() != state().served_epoch());
   if (!has_asked_all() || state().lacks_served_writes() || is_lost_disk()) return;
   for (const ship::proto::Volume& volume : state().layout().volumes()) {

@@ -1,5 +1,6 @@
 #include "node/inheriting.h"
 
+#include "admin/problem_code.h"
 #include "base/life.h"
 #include "base/rules.h"
 #include "node/layouts.h"
@@ -70,7 +71,10 @@ void Inheriting::graft() {
 }
 
 void Inheriting::describe(const wire::SiteRecord&, admin::proto::ShardStatus& status) const {
-  if (store().space_wanted() != 0) status.set_problem("its disk has no room for its last writes");
+  if (store().space_wanted() != 0) {
+    admin::set_problem(status,
+                       {admin::Code::kDiskFull, "its disk has no room for its last writes"});
+  }
 }
 
 }  // namespace tidemark::node

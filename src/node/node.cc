@@ -8,6 +8,7 @@
 
 #include "admin/ballot.h"
 #include "admin/coverage.h"
+#include "admin/problem_code.h"
 #include "admin/survey.h"
 #include "admin/two_images.h"
 #include "base/join.h"
@@ -375,16 +376,18 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
     const std::set<std::string> cramped = room_->lacking();
     for (admin::proto::ShardStatus& part : *status.mutable_shards()) {
       if (!cramped.contains(part.name()) || !part.problem().empty()) continue;
-      part.set_problem(
-          fmt::format("the disk of {} has no room to keep the whole image past later cuts: "
-                      "free space, or give that image up with `tidemark detach`",
-                      self_.name));
+      admin::set_problem(
+          part, {admin::Code::kDiskFull,
+                 fmt::format("the disk of {} has no room to keep the whole image past later cuts: "
+                             "free space, or give that image up with `tidemark detach`",
+                             self_.name)});
     }
   }
   if (membership_) {
     status.set_leader(membership_->leader());
     const std::string doubt = gate_.problem().empty() ? suspense_->problem() : gate_.problem();
-    status.set_problem(doubt.empty() ? membership_->problem() : doubt);
+    admin::set_problem(status, {admin::Code::kNoLeader, membership_->problem()});
+    if (!doubt.empty()) admin::set_problem(status, {admin::Code::kPromotionUnfinished, doubt});
     status.set_has_only_its_disk(membership_->has_only_its_disk());
   }
   if (source_) source_->describe(status);

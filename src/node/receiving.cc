@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "admin/coverage.h"
+#include "admin/problem_code.h"
 #include "admin/two_images.h"
 #include "base/rules.h"
 #include "group/placement.h"
@@ -377,9 +378,9 @@ Status Receiving::take_layout(const ship::proto::Layout& theirs) {
     const config::Volume* configured = configured_as(copy_.shard, volume.name());
     if (configured != nullptr && configured->size >= ship::size_of(volume)) continue;
     return fail(
-        "{}, as that of {} lacks volume {} at its present size: "
+        "the sites' configs differ, as that of {} lacks volume {} at its present size: "
         "give both the same file, and run `tidemark reload`",
-        admin::kConfigsDiffer, copy_.node.name, volume.name());
+        copy_.node.name, volume.name());
   }
   TRY(take_new_files(theirs));
   const ship::proto::Progress& held = replica_->inbox().durable();
@@ -504,8 +505,10 @@ void Receiving::describe(const wire::SiteRecord& known, admin::proto::ShardStatu
   if (!is_current()) return Role::describe(known, status);
   status.set_pledged_cut(copy_.disk.history().pledged_cut());
   const auto held = replica_->describe(known, status);
-  if (remains_ && !remains_->problem().empty()) status.set_problem(remains_->problem());
-  if (!refusal_.empty()) status.set_problem(refusal_);
+  if (remains_ && !remains_->problem().empty()) {
+    admin::set_problem(status, {admin::Code::kShardStopped, remains_->problem()});
+  }
+  if (!refusal_.empty()) admin::set_problem(status, {admin::Code::kForeignData, refusal_});
   if (held) describe_image(*held, status);
   wire::SiteRecord record = replica_->inbox().commitment().record;
   if (known.epoch().number() == record.epoch().number()) wire::raise(record, known);

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "admin/problem_code.h"
 #include "base/rules.h"
 #include "group/edition.h"
 #include "mirror/handover.h"
@@ -243,7 +244,9 @@ void Serving::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
   copy_.disk.history().describe_problems(status);
   if (copy_.is_quiesced() && !is_storing_quiesce_ && status.phase() == ShardStatus::SERVING) {
     primary_->may_be_handed_over()
-        ? status.set_problem("waits for etcd, to rule out a handover during the switchover")
+        ? admin::set_problem(status,
+                             {admin::Code::kEtcdDown,
+                              "waits for etcd, to rule out a handover during the switchover"})
         : status.set_phase(ShardStatus::QUIESCED);
   }
 }

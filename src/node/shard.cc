@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "admin/problem_code.h"
 #include "base/life.h"
 #include "config/change.h"
 #include "node/layouts.h"
@@ -15,6 +16,12 @@ using admin::proto::ShardStatus;
 using restore::Standing;
 
 constexpr const char* kStopping = "the node is stopping";
+
+admin::Code code_of(StopReason reason) {
+  if (lacks_writes(reason)) return admin::Code::kDiskLost;
+  if (reason == StopReason::kLostHistory) return admin::Code::kPromotionUnfinished;
+  return reason == StopReason::kFullDisk ? admin::Code::kDiskFull : admin::Code::kShardStopped;
+}
 
 }  // namespace
 
@@ -378,7 +385,7 @@ std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
   status.set_name(shard.name);
   if (const auto stopped = why_stopped()) {
     status.set_phase(ShardStatus::STOPPED);
-    status.set_problem(stopped->message);
+    admin::set_problem(status, {code_of(stopped->reason), stopped->message});
     // A source that cannot serve says nothing against the standby's copy.
     status.set_is_in_step(site() == wire::Role::kSource);
   } else if (site() == wire::Role::kDeposed &&
@@ -386,7 +393,10 @@ std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
     return is_settled() ? std::nullopt : std::optional(status);  // Else it is starting.
   } else {
     role().describe(known, status);
-    if (as<Serving>() != nullptr) restore_.add_problem(*status.mutable_problem());
+    if (const std::string held = as<Serving>() != nullptr ? restore_.problem() : "";
+        !held.empty()) {
+      admin::add_problem(status, {admin::Code::kRestoreUnfinished, held});
+    }
   }
   if (!disk.is_open()) return status;
   const store::Store& store = disk.store();

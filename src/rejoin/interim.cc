@@ -1,5 +1,6 @@
 #include "rejoin/interim.h"
 
+#include "admin/problem_code.h"
 #include "wire/owners.h"
 
 namespace tidemark::rejoin {
@@ -102,7 +103,8 @@ void Interim::correct(admin::proto::ShardStatus& status) const {
   }
   const auto call = calls_.find(status.name());
   if (ships && call != calls_.end() && !call->second.problem.empty() && status.is_connected()) {
-    status.set_problem("ships only to its second copy: " + call->second.problem);
+    admin::set_problem(status, {admin::Code::kNotShipping,
+                                "ships only to its second copy: " + call->second.problem});
   }
   status.set_is_in_step(true);
   status.clear_is_connected();

@@ -1,8 +1,8 @@
 #include "restore/inquiry.h"
 
+#include "admin/problem_code.h"
 #include "base/join.h"
 #include "base/rules.h"
-#include "mirror/advice.h"
 #include "wire/etcd_stall.h"
 #include "wire/images.h"
 
@@ -29,7 +29,9 @@ void note_shipping(const admin::Answers& source, Facts& facts) {
     for (const admin::proto::ShardStatus& shard : status.shards()) {
       if (!facts.contains(shard.name())) continue;
       facts[shard.name()].backlog_bytes += shard.backlog_bytes();
-      facts[shard.name()].awaits_confirm |= shard.problem().contains(mirror::kAdviceToConfirm);
+      facts[shard.name()].awaits_confirm |=
+          shard.is_absent() &&
+          admin::code_named(shard.problem_code()) == admin::Code::kNeedsConfirm;
     }
   }
 }

@@ -50,7 +50,7 @@ std::vector<std::string> Service::held_names() const {
   return names;
 }
 
-void Service::add_problem(std::string& problem) const {
+std::string Service::problem() const {
   std::map<std::string, std::vector<std::string>> by_reason;
   for (const std::string& name : held_names()) {
     const auto to = events_.rolling_back().find(name);
@@ -64,10 +64,12 @@ void Service::add_problem(std::string& problem) const {
                           to->second);
     by_reason[reason].push_back(name);
   }
+  std::string problem;
   for (const auto& [reason, names] : by_reason) {
     problem += fmt::format("{}refuses the clients of {}, {}", problem.empty() ? "" : "; ",
                            fmt::join(names, ", "), reason);
   }
+  return problem;
 }
 
 Status Service::check_not_halted(const std::string& volume) const {

@@ -49,7 +49,7 @@ class Service {
   bool holds(VolumeId volume) const { return events_.held().contains(volume); }
   Status check_not_halted(const std::string& volume) const;
   // Appends a sentence for the status, if it holds any volume.
-  void add_problem(std::string& problem) const;
+  std::string problem() const;
   // The shard has left its role. Hangs up on the command.
   void leave();
 

@@ -155,8 +155,8 @@ void check_commits(const config::Config& config, const std::vector<Visit>& visit
     if (!stall) stall = outlook.stall;
   }
   if (!stall) return;
-  report.add(stall->is_fault() ? kFailure : kWarning, "commits",
-             "the recovery point is held up: {}", stall->text);
+  report.add(stall->is_fault ? kFailure : kWarning, "commits", "the recovery point is held up: {}",
+             stall->text);
 }
 
 // The busiest shard may want the whole link. About half of a socket's buffer holds data in flight.

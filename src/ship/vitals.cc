@@ -1,7 +1,8 @@
 #include "ship/vitals.h"
 
+#include <array>
+
 #include "site/patience.h"
-#include "wire/sickness.h"
 
 namespace tidemark::ship {
 namespace {
@@ -35,25 +36,32 @@ bool Vitals::Standstill::has_lasted(Lsn mark, Nanos since) const {
   return mark == at && from && *from <= since;
 }
 
-std::string Vitals::complaint() const {
+const char* Vitals::describe(Symptom symptom) {
+  static constexpr std::array kTexts{"", "its processor is starved", "its disk is full",
+                                     "its disk is slow", "its disk hangs"};
+  return kTexts.at(static_cast<std::size_t>(symptom));
+}
+
+Vitals::Symptom Vitals::lasting_symptom() const {
   const store::Store& store = inbox_.store();
   const Nanos now = env_.clock.steady();
   const bool stands_still = applying_.has_lasted(store.applied(), now - site::kLongestStall) ||
                             checkpointing_.has_lasted(store.tail(), now - kCheckpointPatience);
-  if (stands_still && store.space_wanted() == 0 && !stalls_.is_stalling()) return wire::kDiskHangs;
-  return last_symptom_at_ - first_symptom_at_ >= 1s ? sickness_ : "";
+  if (stands_still && store.space_wanted() == 0 && !stalls_.is_stalling())
+    return Symptom::kHungDisk;
+  return last_symptom_at_ - first_symptom_at_ >= 1s ? sickness_ : Symptom::kNone;
 }
 
-const char* Vitals::symptom(Nanos now) {
+Vitals::Symptom Vitals::symptom(Nanos now) {
   stalls_.note(now - examined_at_, now - examined_at_ - kInterval, now);
-  if (stalls_.is_stalling()) return "its processor is starved";
+  if (stalls_.is_stalling()) return Symptom::kStarved;
   fed_at_ = now;
-  if (inbox_.store().space_wanted() > 0) return "its disk is full";
+  if (inbox_.store().space_wanted() > 0) return Symptom::kFullDisk;
   if (now - std::min(had_room_at_, inbox_.unsynced_since().value_or(now)) < kDiskPatience &&
       now - events_.reading_since().value_or(now) < kReadPatience) {
-    return nullptr;
+    return Symptom::kNone;
   }
-  return stuck_for_ >= site::kLongestStall ? wire::kDiskHangs : "its disk is slow";
+  return stuck_for_ >= site::kLongestStall ? Symptom::kHungDisk : Symptom::kSlowDisk;
 }
 
 void Vitals::examine() {
@@ -70,12 +78,12 @@ void Vitals::examine() {
   checkpointing_.note(store.tail(), store.applied(), now);
 
   const bool was_sick = is_sick();
-  if (const char* found = symptom(now)) {
+  if (const Symptom found = symptom(now); found != Symptom::kNone) {
     sickness_ = found;
     if (!was_sick) first_symptom_at_ = now;
     last_symptom_at_ = now;
   } else if (now - last_symptom_at_ >= kConvalescence) {
-    sickness_.clear();
+    sickness_ = Symptom::kNone;
   }
   examined_at_ = now;
   if (has_work || is_sick()) timer_->set(kInterval);

@@ -22,17 +22,20 @@ class Vitals {
   Vitals(env::Env env, const Inbox& inbox, Events events);
 
   void watch();  // Call when work arrives.
-  bool is_sick() const { return !sickness_.empty(); }
-  const std::string& sickness() const { return sickness_; }
+  bool is_sick() const { return sickness_ != Symptom::kNone; }
+  std::string sickness() const { return describe(sickness_); }
   bool is_convalescent() const { return is_sick() && last_symptom_at_ < examined_at_; }
   // What an operator should hear of, or empty: more than one late moment, or volumes that hang.
   // Those do not make it sick, as its journal may take the stream for hours yet.
-  std::string complaint() const;
+  std::string complaint() const { return describe(lasting_symptom()); }
+  bool disk_hangs() const { return lasting_symptom() == Symptom::kHungDisk; }
   // For how long work has waited with none of it getting done.
   Nanos stuck_for() const { return stuck_for_; }
   Nanos starved_for() const { return examined_at_ - fed_at_; }  // Without a break.
 
  private:
+  enum class Symptom { kNone, kStarved, kFullDisk, kSlowDisk, kHungDisk };
+
   // A mark of the store that has work before it, and since when it has stood there.
   struct Standstill {
     void note(Lsn mark, Lsn goal, Nanos now);
@@ -43,12 +46,14 @@ class Vitals {
   };
 
   void examine();
-  const char* symptom(Nanos now);
+  Symptom symptom(Nanos now);
+  Symptom lasting_symptom() const;
+  static const char* describe(Symptom symptom);
 
   env::Env env_;
   const Inbox& inbox_;
   Events events_;
-  std::string sickness_;
+  Symptom sickness_ = Symptom::kNone;
   site::Stalls stalls_;
   Nanos examined_at_{};
   Nanos had_room_at_{};

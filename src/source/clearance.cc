@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/problem_code.h"
 #include "base/rules.h"
 
 namespace tidemark::source {
@@ -125,7 +126,7 @@ void Clearance::step() {
   }
   const mirror::Ruling now = ruling();
   if (now.verdict == Verdict::kLost) {
-    const auto owed = now.who_knows == "the standby" ? shortfall() : std::nullopt;
+    const auto owed = now.lacks_what_standby_has ? shortfall() : std::nullopt;
     stage_ = Stage::kEnded;
     return unless_handed_over([this, owed, who = now.who_knows] {
       owed ? events_.on_short(*owed) : events_.on_lost(who);
@@ -258,50 +259,59 @@ bool Clearance::has_started_unheard() const {
          !has_any_answer(copies_);
 }
 
-std::string Clearance::problem() const {
+admin::Problem Clearance::problem() const {
+  using enum admin::Code;
   const std::string& etcd_problem =
       stage_ == Stage::kHome && homecoming_ ? homecoming_->etcd_problem() : etcd_.problem();
   if (!etcd_problem.empty()) {
-    return "waits for etcd to confirm that its disk is current: " + etcd_problem;
+    return {kEtcdDown, "waits for etcd to confirm that its disk is current: " + etcd_problem};
   }
   if (stage_ == Stage::kNew && env_.clock.steady() - began_at_ >= kQuietWait) {
-    return fmt::format("waits for the standby ({}) to save that it has begun",
-                       fmt::join(site_.copies, ", "));
+    return {kShardStarting, fmt::format("waits for the standby ({}) to save that it has begun",
+                                        fmt::join(site_.copies, ", "))};
   }
-  if (stage_ == Stage::kHome && accession_) return accession_->problem();
+  if (stage_ == Stage::kHome && accession_) return {kNeedsConfirm, accession_->problem()};
   if (stage_ != Stage::kHearing && stage_ != Stage::kNoting) {
-    return homecoming_ ? homecoming_->problem() : "";
+    return {kDiskUnconfirmed, homecoming_ ? homecoming_->problem() : ""};
   }
   const bool has_word = took_operators_word_ || options_.is_site_confirmed();
   const Awaited awaited = stage_ == Stage::kHearing ? ruling().awaited
                           : has_word                ? Awaited::kNobody
                                                     : Awaited::kConfirmation;
   if (awaited == Awaited::kConfirmation && env_.clock.steady() - began_at_ >= kQuietWait) {
-    return fmt::format(
-        "waits for site {1} to confirm that it has not been promoted, as no node of {0} has run "
-        "all "
-        "along. If you know that it has not, run `tidemark confirm --site {0}`",
-        site_.name, site_.other_name);
+    return {
+        kNeedsConfirm,
+        fmt::format(
+            "waits for site {1} to confirm that it has not been promoted, as no node of {0} has "
+            "run all along. If you know that it has not, run `tidemark confirm --site {0}`",
+            site_.name, site_.other_name)};
   }
   if (awaited == Awaited::kStandby && env_.clock.steady() - began_at_ >= kQuietWait) {
-    return fmt::format(
-        "waits for the standby ({}), for up to {} s, to confirm that its disk is current",
-        fmt::join(site_.copies, ", "), mirror::kPatienceWithStandby / 1s);
+    return {kShardStarting,
+            fmt::format(
+                "waits for the standby ({}), for up to {} s, to confirm that its disk is current",
+                fmt::join(site_.copies, ", "), mirror::kPatienceWithStandby / 1s)};
   }
-  if (awaited != Awaited::kAnyoneWhoKnowsIt) return "";
+  if (awaited != Awaited::kAnyoneWhoKnowsIt) return {};
   if (mirror::knows_of_a_cut(copies_.statements())) {
-    return fmt::format(
-        "is not new, as the standby has committed a cut of it, but nobody who answers has its data "
-        "or knows this disk. Put its own disk back, here or on {}. To serve this one as it is, "
-        "even "
-        "blank, make the file {}/{} on its node",
-        fmt::join(site_.copies, " or "), options_.folder, kOperatorsWord);
+    return {
+        kDiskUnconfirmed,
+        fmt::format(
+            "is not new, as the standby has committed a cut of it, but nobody who answers has its "
+            "data "
+            "or knows this disk. Put its own disk back, here or on {}. To serve this one as it is, "
+            "even "
+            "blank, make the file {}/{} on its node",
+            fmt::join(site_.copies, " or "), options_.folder, kOperatorsWord)};
   }
-  return fmt::format(
-      "waits for the standby ({}) to confirm that its disk is new or current, as etcd does not "
-      "know it. If you are sure that it is, and that site {} has not been promoted, make the file "
-      "{}/{} on its node",
-      fmt::join(site_.copies, ", "), site_.other_name, options_.folder, kOperatorsWord);
+  return {
+      kDiskUnconfirmed,
+      fmt::format(
+          "waits for the standby ({}) to confirm that its disk is new or current, as etcd does not "
+          "know it. If you are sure that it is, and that site {} has not been promoted, make the "
+          "file "
+          "{}/{} on its node",
+          fmt::join(site_.copies, ", "), site_.other_name, options_.folder, kOperatorsWord)};
 }
 
 }  // namespace tidemark::source

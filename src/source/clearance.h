@@ -11,6 +11,7 @@
 //   serving | anyone turns out to know of a position that it lacks
 #pragma once
 
+#include "admin/problem.h"
 #include "mirror/accession.h"
 #include "mirror/etcd_note.h"
 #include "mirror/homecoming.h"
@@ -66,7 +67,7 @@ class Clearance {
   void accuse(const std::string& who);  // They have met a position that the disk lacks.
   void note_the_end() { etcd_.note_the_end(); }
   std::optional<env::Entry> standing_seal() const;  // As in mirror::Homecoming.
-  std::string problem() const;
+  admin::Problem problem() const;
   bool has_started_unheard() const;  // By its copies in the other site.
 
  private:

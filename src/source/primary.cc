@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "admin/problem_code.h"
 #include "base/rules.h"
 #include "group/placement.h"
 #include "ship/voucher.h"
@@ -361,21 +362,26 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
     if (rests_on_local_copy()) rejoin::Interim::describe_second_copy(local_feed_->status(), status);
     site_->interim().describe_local_copy(terms_.shard,
                                          local_feed_ ? local_feed_->why_not_current() : "", status);
+    if (local_feed_ && local_feed_->is_catching_up() && !status.local_copy().problem().empty()) {
+      status.mutable_local_copy()->set_is_catching_up(true);
+    }
     if (!site_->confirmation().has_word()) {
-      status.set_problem(fmt::format(
-          "{}{}is unconfirmed: the other site has not answered since it started, and may have been "
-          "promoted, or hold later writes",
-          status.problem(), status.problem().empty() ? "" : "; "));
+      admin::add_problem(status,
+                         {admin::Code::kNeedsConfirm,
+                          "is unconfirmed: the other site has not answered since it started, "
+                          "and may have been promoted, or hold later writes"});
     }
   } else if (is_paused_) {
-    status.set_problem("is not shipping while its volumes change");
+    admin::set_problem(status,
+                       {admin::Code::kShardStarting, "is not shipping while its volumes change"});
     status.set_backlog_bytes(store_.head() - outbox_->limit());
   } else if (frontend_) {
     if (status.sickness().empty()) {
-      status.set_problem("cannot answer writes until it reaches a neighbour or etcd");
+      admin::set_problem(status, {admin::Code::kWritesHeld,
+                                  "cannot answer writes until it reaches a neighbour or etcd"});
     }
   } else if (clearance_) {
-    status.set_problem(clearance_->problem());
+    admin::set_problem(status, clearance_->problem());
   }
   describe_handover(status);
 }

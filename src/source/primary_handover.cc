@@ -1,4 +1,5 @@
 // An owner's part in a handover; see mirror/handover.h.
+#include "admin/problem_code.h"
 #include "group/placement.h"
 #include "source/primary.h"
 
@@ -56,7 +57,9 @@ void Primary::hand_over(Callback<> on_sealed) {
 }
 
 void Primary::describe_handover(admin::proto::ShardStatus& status) const {
-  if (guard_ && !guard_->title_problem().empty()) status.set_problem(guard_->title_problem());
+  if (guard_ && !guard_->title_problem().empty()) {
+    admin::set_problem(status, {admin::Code::kNeedsConfirm, guard_->title_problem()});
+  }
   // The leader speaks for one that it stands in for.
   if (heir_.empty() || !is_present()) return;
   if (is_paused_) site_->interim().describe_local_copy(terms_.shard, "nothing feeds it", status);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "admin/problem_code.h"
 #include "base/rules.h"
 #include "group/companions.h"
 #include "group/placement.h"
@@ -45,11 +46,14 @@ void describe_absent(const mirror::AbsentShard& shard, admin::proto::ShardStatus
   status.set_phase(shard.obstacle.empty() ? admin::proto::ShardStatus::RECEIVING
                                           : admin::proto::ShardStatus::STOPPED);
   if (shard.obstacle.empty()) return;
-  status.set_problem(fmt::format(
-      "its node is away and cannot be stood in for, as {}. The whole image stalls until you "
-      "start that node again, rebuild it with `tidemark restore`, or give that image up with "
-      "`tidemark detach`",
-      shard.obstacle));
+  admin::set_problem(
+      status,
+      {shard.awaits_confirm ? admin::Code::kNeedsConfirm : admin::Code::kHostAway,
+       fmt::format(
+           "its node is away and cannot be stood in for, as {}. The whole image stalls until you "
+           "start that node again, rebuild it with `tidemark restore`, or give that image up with "
+           "`tidemark detach`",
+           shard.obstacle)});
 }
 
 void describe_handover(const mirror::Prospect& prospect, admin::proto::LocalCopy& status) {
@@ -63,13 +67,19 @@ void describe_handover(const mirror::Prospect& prospect, admin::proto::LocalCopy
 
 void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardStatus& status) {
   if (!shipping.carrier.empty()) {
-    status.set_problem(fmt::format(
-        "ships by way of {}, as its own node has no route to the other site", shipping.carrier));
+    admin::set_problem(
+        status, {admin::Code::kDetour,
+                 fmt::format("ships by way of {}, as its own node has no route to the other site",
+                             shipping.carrier)});
   }
   if (shipping.is_falling_behind) {
-    status.set_problem("ships slower than it writes, as its node's processor or disk is too slow");
+    admin::set_problem(
+        status, {admin::Code::kMachineSick,
+                 "ships slower than it writes, as its node's processor or disk is too slow"});
   }
-  if (!shipping.problem.empty()) status.set_problem("is not shipping: " + shipping.problem);
+  if (!shipping.problem.empty()) {
+    admin::set_problem(status, {admin::Code::kNotShipping, "is not shipping: " + shipping.problem});
+  }
   status.set_is_connected(shipping.is_connected);
   status.set_is_in_step(!shipping.standby_lacks_image);
   status.set_is_outsider(shipping.is_outsider);

@@ -333,6 +333,7 @@ std::optional<ship::proto::HeldCut> Replica::describe(const wire::SiteRecord& kn
   status.set_space_wanted_bytes(space_to_catch_up(inbox_->store(), lacked));
   status.set_is_by_reference(inbox_->durable().has_newest() || inbox_->durable().round() != 0);
   status.set_sickness(vitals_->complaint());
+  status.set_disk_hangs(vitals_->disk_hangs());
   status.set_is_standby_full(receiver_ && receiver_->is_full());
   if (const auto& image = inbox_->commitment().image) {
     status.set_image_cut(image->cut().name().number());

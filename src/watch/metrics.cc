@@ -221,6 +221,13 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
               {"cause", outlook.stall->cause});
   }
   sheet.add("site_problems", "How many problems `tidemark status` lists.", site.problems.size());
+  std::map<std::string, int> counts;
+  for (const admin::Problem& problem : site.problems)
+    ++counts[std::string(to_string(problem.code))];
+  for (const auto& [code, count] : counts) {
+    sheet.add("site_problem", "How many have this code, which names a section of the runbook.",
+              count, {"code", code});
+  }
 }
 
 }  // namespace

@@ -37,9 +37,9 @@ Json host_of(const std::string& name, const admin::SiteStatus& site, const admin
     if (is_source && shard.name() == site.slowest_shard) condition = "slowest";
     if (!shard.exposure().empty()) condition = "exposed";
     backlog_bytes += shard.backlog_bytes();
-    for (std::string& problem : admin::block_problems(shard)) {
+    for (admin::Problem& problem : admin::block_problems(shard)) {
       has_problem = true;
-      notes.push_back(std::move(problem));
+      notes.push_back(std::move(problem.text));
     }
     for (const std::string& note :
          {shard.problem(), shard.exposure(),
@@ -83,6 +83,7 @@ Json outlook_of(const config::Config& config, const admin::Outlook& outlook) {
   Json sites = Json::array(
       {site_of(config, outlook.here, *outlook.seen.here.answers, outlook.has_no_standby)});
   if (outlook.there) sites.push_back(site_of(config, *outlook.there, *outlook.seen.there.answers));
+  const admin::Problems& problems = outlook.here.problems;
   return {{"headline", headline(outlook)},
           {"health", to_string(judge(outlook, admin::kPromisedLag).health)},
           {"state", to_string(outlook.here.state)},
@@ -101,7 +102,7 @@ Json outlook_of(const config::Config& config, const admin::Outlook& outlook) {
           {"cap", or_null(outlook.bandwidth_cap)},
           {"survives", or_null(outlook.survives_one_loss)},
           {"exposures", outlook.exposures},
-          {"problems", outlook.here.problems},
+          {"problems", std::vector<std::string>(problems.begin(), problems.end())},
           {"shards", shards_of(outlook)},
           {"sites", std::move(sites)}};
 }

@@ -2,6 +2,7 @@
 // may lose anything, and it must then be exactly as at the plan's cut.
 #include "admin/confirm.h"
 #include "admin/orders.h"
+#include "admin/problem_code.h"
 #include "history/protocol.h"
 #include "restore/restoration.h"
 #include "simulator/commands.h"
@@ -37,8 +38,15 @@ class Restorer {
   // A stand-in then ships the lost shard's last writes. The operator vouches only for the truth.
   bool is_asked_to_confirm() const {
     const std::string site = m_.cluster.source();
-    return m_.chores.is_calm() && !m_.rolled_back_etcds.contains(site) &&
-           admin::causes_of(m_.cluster.console(site).status()).contains("run `tidemark confirm`)");
+    if (!m_.chores.is_calm() || m_.rolled_back_etcds.contains(site)) return false;
+    const admin::Answers& answers = m_.cluster.console(site).answers();
+    auto asks = [&](const admin::proto::ShardStatus& shard) {
+      return shard.is_absent() && wire::is_member(answers.highest, shard.name()) &&
+             admin::code_named(shard.problem_code()) == admin::Code::kNeedsConfirm;
+    };
+    return std::ranges::any_of(answers.nodes, [&](const auto& node) {
+      return std::ranges::any_of(node.second.shards(), asks);
+    });
   }
 
   // Succeeds once there is nothing left to restore.

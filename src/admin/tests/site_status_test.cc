@@ -38,22 +38,24 @@ TEST(SiteStatus, AShardGoesToItsHomeUnlessOnlyThatDiskHangs) {
   config::Config config;
   config.sites["east"] = config.sites["west"] = {};
   config.shards["s0"] = {.name = "s0", .home = {{"east", "east-0"}, {"west", "west-1"}}};
-  auto owner = [&](const char* at_home, const char* at_other) {
+  auto owner = [&](bool hangs_at_home, bool hangs_at_other) {
     Answers answers;
     answers.highest = wire::first_record("east");
-    for (const auto& [node, sickness] : {std::pair("west-1", at_home), {"west-0", at_other}}) {
+    for (const auto& [node, hangs] :
+         {std::pair("west-1", hangs_at_home), {"west-0", hangs_at_other}}) {
       *answers.nodes[node].mutable_record() = answers.highest;
       Shard& shard = *answers.nodes[node].add_shards();
       shard.set_name("s0");
       shard.set_phase(Shard::RECEIVING);
       shard.set_is_in_step(true);
-      shard.set_sickness(sickness);
+      if (hangs || node == std::string("west-1")) shard.set_sickness("it is unwell");
+      shard.set_disk_hangs(hangs);
     }
     return summarize(config, "west", answers).node_of_shard.at("s0");
   };
-  EXPECT_EQ(owner("its disk is slow", ""), "west-1");
-  EXPECT_EQ(owner("its disk hangs", ""), "west-0");
-  EXPECT_EQ(owner("its disk hangs", "its disk hangs"), "west-1");
+  EXPECT_EQ(owner(false, false), "west-1");
+  EXPECT_EQ(owner(true, false), "west-0");
+  EXPECT_EQ(owner(true, true), "west-1");
 }
 
 }  // namespace

@@ -168,7 +168,7 @@ class Snapshots : public testing::Test {
     ASSERT_OK(rig.start());
     rig.run_for(1s);
   }
-  std::vector<std::string> problems() { return rig.fresh_status("west").problems; }
+  admin::Problems problems() { return rig.fresh_status("west").problems; }
 
   Rig rig;
 };

@@ -37,7 +37,7 @@ TEST(Judge, FollowsTheTable) {
        hold,
        two(kHolds, kLacks),
        0s,
-       lost("the standby")},
+       {.verdict = Verdict::kLost, .who_knows = "the standby", .lacks_what_standby_has = true}},
       {"the mirrors may yet give that back", {}, kHolds, hold, two(kLacks, kLacks), 0s, serve},
       {"a peer is slow", {}, kHolds, two(kHolds, kSilent), hold, 299ms, wait(kPeers)},
       {"a peer is dead", {}, kHolds, two(kHolds, kSilent), hold, 300ms, serve},

@@ -1,6 +1,7 @@
 // One source machine is sick but not dead, and later well again.
 #include <gmock/gmock.h>
 
+#include "admin/problem_code.h"
 #include "fake/strand.h"
 #include "mirror/tests/site.h"
 #include "simulator/expect.h"
@@ -47,7 +48,8 @@ TEST_P(SickMachine, HoldsBackNoOtherAndIsNotTakenOver) {
 
   if (sick.timing().disk == fake::kHung) {
     EXPECT_THAT(site.fresh_status("east").problems,
-                testing::Contains(host(victim) + ": its disk hangs"));
+                testing::Contains(testing::FieldsAre(admin::Code::kMachineSick,
+                                                     host(victim) + ": its disk hangs")));
   }
   if (sick.timing().disk == 0ns && mode == config::Mirrors::kOn) {
     for (int other = 1; other < kHosts; ++other) {

@@ -53,8 +53,8 @@ Status Site::expect_stall(int index, std::string_view reason) {
   run_for(3s);
   TRY(oracle().verdict());
   if (oracle().whole_cut() != committed) return fail("cuts of every shard are still committed");
-  const std::vector<std::string>& problems = fresh_status("east").problems;
-  for (const std::string& problem : problems) {
+  const admin::Problems& problems = fresh_status("east").problems;
+  for (const auto& [code, problem] : problems) {
     if (problem.contains(shard(index)) && problem.contains(reason) && problem.contains("restore")) {
       return {};
     }

@@ -224,7 +224,7 @@ TEST(SourceStatus, NeverTakesALinkThatDropsLargeBatchesForABacklog) {
     if (step < 70 || step % 5 != 0) continue;
     const admin::Outlook outlook = look_at_source(cluster);
     ASSERT_TRUE(outlook.stall);
-    EXPECT_TRUE(outlook.stall->is_fault()) << "at step " << step;
+    EXPECT_TRUE(outlook.stall->is_fault) << "at step " << step;
   }
 }
 

@@ -297,7 +297,8 @@ TEST(Status, ADeposedSiteHasAProblemUntilEveryNodeIsFenced) {
   ASSERT_OK(cluster.await("a fence", [&] { return east.role == wire::Role::kDeposed; }));
   EXPECT_EQ(east.state, admin::State::kFencing);
   EXPECT_THAT(east.problems,
-              testing::Contains("east-1: has not heard of epoch 2 yet, and may still take writes"));
+              testing::Contains(HasSubstr(
+                  "[old-epoch] east-1: has not heard of epoch 2 yet, and may still take writes")));
   EXPECT_THAT(east.problems, testing::Contains(HasSubstr("s1: no fenced node")));
   EXPECT_FALSE(east.is_wholly_fenced);
   cluster.network().heal_all();

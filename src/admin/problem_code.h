@@ -1,0 +1,53 @@
+// The kinds of problem, by what an operator does about them. Each has a name in problem.cc.
+#pragma once
+
+#include "admin/problem.h"
+
+namespace tidemark::admin {
+
+enum class Code {
+  kNodeSilent,
+  kMachineSick,
+  kDiskFull,
+  kLongHolds,
+  kNoLeader,
+  kEtcdDown,
+  kEtcdDegraded,
+  kCertificateExpiry,
+  kConfigNotApplied,
+  kVersionsDiffer,
+  kLinkDown,
+  kNotShipping,
+  kDetour,
+  kLagHigh,
+  kShardStarting,
+  kShardStopped,
+  kDiskLost,
+  kDiskUnconfirmed,
+  kNeedsConfirm,
+  kHostAway,
+  kWritesHeld,
+  kHandover,
+  kCopyStopped,
+  kForeignData,
+  kRestoreUnfinished,
+  kSwitchoverUnfinished,
+  kPromotionUnfinished,
+  kOldEpoch,
+  kSalvageUnready,
+  kShardDetached,
+  kUnprotected,
+  kWithheld,
+  kLeftBehind,
+  kNoImage,
+  kBadBlocks,
+  kScrubBehind,
+  kCopiesDisputed,
+  kHistoryShort,
+  kSnapshotEnding,
+  kNoStandby,
+  kNotServed,
+  kAtRisk,
+};
+
+}  // namespace tidemark::admin
