@@ -468,7 +468,7 @@ No image, read or reported lag was wrong.
 |---|---|---|
 | Seeds 1001, 1102 | In a rejoin, with no fault, one status offered no image. A copy that was being opened again did not count towards the older image | Mended, and not seen since |
 | Two images, seed 11; then by hand | A block rotted in one standby copy and was overwritten, so that copy kept a mark for the earlier cut. After `--image newest` the withheld volume gave `EIO`, and the mark went over the other copy's good block | `promote` now takes the copy that kept no mark. The same steps then read right |
-| By hand, on `34f7c75` | The same, with another block rotten in each copy: `EIO` for two blocks that the other copy had right. `--image whole` read them right | **Open,** and among [the limits](../docs/mending.md#limits) |
+| By hand, on `34f7c75` | The same, with another block rotten in each copy: `EIO` for two blocks that the other copy had right. `--image whole` read them right | **Open,** and among [the limits](../docs/contributing/failures.md#bad-blocks) |
 | Two images, seed 1, twice | The audit wanted a set-aside file for a volume that had not changed | Our mistake. Without a file, the volume is judged as it is |
 | Two images, seed 107 | The audit counted lines of status, which names two stopped shards in one | Our mistake. It asks each node |
 

@@ -7,7 +7,7 @@ and "this" means that build. A sync then took one flush, and mirrors were given 
 
 One virtual AMD EPYC machine of 32 cores runs 60 source and 12 standby nodes, both etcds, the link
 (35 ms, 300 MB/s) and the load, and nothing else. Its 800 volumes of 1 GiB are on tmpfs. The load is
-[`--mix peak`](../docs/load-and-check.md#the-load), whose content shrinks to 0.67. Settings are the defaults. Each run lasts
+[`--mix peak`](../docs/contributing/load-and-check.md#the-load), whose content shrinks to 0.67. Settings are the defaults. Each run lasts
 10 s from idle, and the checker passed its image. The two builds ran in turn, three times each:
 
 ```sh
@@ -25,7 +25,7 @@ TMPDIR=/dev/shm python3 experiments/peak/steady.py build/bin/tidemark-lab NODE-P
 
 **At the peak this machine is out of cores, and the promise of 1 ms is missed** by both builds. This one
 took 142,000 to 149,600 of the 150,000 writes a second. This build's rows were taken with next to no shard
-mirrored. By default [all now are](../docs/machine-loss.md#the-1-ms), which adds to these times. The unreplicated 0.1.0 does less: it keeps no
+mirrored. By default [all now are](../docs/guarantees.md#p4-the-source-is-unharmed), which adds to these times. The unreplicated 0.1.0 does less: it keeps no
 checksums, and answers plain writes before they are durable.
 
 ## On separate machines
@@ -33,7 +33,7 @@ checksums, and answers plain writes before they are durable.
 A tenth of the design: 6 source machines of 2 virtual cores, 2 standby machines of 4, and 6 for etcd, each with
 its own virtual disk. The 80 volumes of 1 GiB start empty, and what is written fits in memory. The link has
 35 ms and 35 MB/s. Traffic passes through tunnels on the same cores, so a local round trip takes about 2 ms, and no
-shard is mirrored by default. Each source machine runs [its part](../docs/load-and-check.md#on-several-machines) of
+shard is mirrored by default. Each source machine runs [its part](../docs/contributing/load-and-check.md#on-several-machines) of
 `load --mix peak --rate 15000 --duration 15s`. The rows of a sitting ran in turn, and the checker passed each image.
 
 | Sitting | Build | Write p99 of the median host, ms | Of the worst host | Lag p50, ms | Lag p99, ms |

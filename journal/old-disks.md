@@ -1,7 +1,7 @@
 # Telling an old source disk from a current one
 
 A source shard used to trust its disk unless etcd's once-a-second note, or later the standby,
-contradicted it. [The docs](../docs/disks.md) have today's rules. Seeds are those of build `3ee05cb`.
+contradicted it. [The docs](../docs/contributing/failures.md) have today's rules. Seeds are those of build `3ee05cb`.
 
 ## What went wrong
 

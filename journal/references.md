@@ -68,6 +68,58 @@ PostgreSQL where memory is ample, and holds the gain for twice as many databases
 limit: a shard's databases must not write much over 3.9 GiB between a log record and its page. PostgreSQL
 with 1 GiB between checkpoints is near it, alone.
 
+## The reporting traces
+
+Each trace is one database on two ext4 volumes, with four clients that deliver, flag, move and expunge
+mail. No body comes twice. The text is generated, and a fifth of the messages have a random attachment of
+205 kB on average, unless the row says text only. InnoDB has 32 KiB pages, as Exchange does.
+
+| Engine, and MiB of log between checkpoints | Link bytes for each byte written | Release 0.1.0 | Against it | Attachments alone | Standby reads for each MB | Highest rate, MB/s |
+|---|---|---|---|---|---|---|
+| PostgreSQL 15, 32 | 0.114 | 0.584 | 0.20 | 0.07 | 14 | 1,709 |
+| PostgreSQL, 256 | 0.216 | 0.567 | 0.38 | 0.14 | 12 | 782 |
+| PostgreSQL, 1,024 | 0.283 | 0.451 | 0.63 | 0.22 | 10 | 638 |
+| InnoDB (MariaDB 10.11), 32 | 0.395 | 0.639 | 0.62 | 0.36 | 8 | 741 |
+| InnoDB, 256 | 0.514 | 0.757 | 0.68 | 0.44 | 10 | 472 |
+| InnoDB, 1,024 | 0.471 | 0.760 | 0.62 | 0.42 | 12 | 505 |
+| InnoDB, 128, no expunges | 0.412 | 0.753 | 0.55 | 0.35 | 8 | 575 |
+| InnoDB, 32, text only | 0.122 | 0.229 | 0.53 | | 11 | |
+| Dovecot 2.3, mdbox | 0.140 | 0.160 | 0.88 | 0.12 | 6 | 1,974 |
+| Dovecot, text only | 0.020 | 0.037 | 0.55 | | 6 | |
+| The lab's synthetic load | 0.644 | 0.661 | 0.97 | | 0 | |
+
+These come from `bench codec`, which runs both ends of the codec in one process and counts no TLS or TCP.
+None of these traces was used for tuning. *Attachments alone* is their expected size, sent once: no method
+can send less. *Highest rate* is a model: 60 such hosts, each held to its share of a 300 MB/s link, keep
+their queues under 0.9 s. `bench replay` plays a trace through a lab and checks the promoted image. There the
+link carried about 2% more than the codec alone, and 6% more in a backlog of 30 s. A node that is short of
+processor time, or slow to read, sends more.
+
+To record a trace and measure it, as root:
+
+```sh
+tools/install-packages test traces
+(cd tests && /usr/bin/python3 -m traces postgresql /tmp/pg --checkpoint 256 --messages 8000)
+tidemark-lab bench codec /tmp/pg
+tidemark-lab bench replay /tmp/pg --rate 12MB/s --bandwidth 5MB/s
+```
+
+## What it costs
+
+| | Source | Standby |
+|---|---|---|
+| Memory for a shard | 6% of the blocks remembered: at most 240 MiB | 32 MiB of the newest data |
+| Reads | None | 6 to 27 for each MB written, on the copy that takes the stream |
+| Processor, for each MB | About 1 ms, off the thread that serves writes. Compression then costs 0.4 to 1.5 ms less. | About the same as without |
+
+A volume is searched only while 3% of its bytes repeat. For others, such as encrypted ones, a shard
+spends 1 MiB and about 1% of its processor time on finding that out. While reads hold up a standby for
+over 100 ms, the source refers only to what that standby has in memory.
+
+Each record is checked against its own checksum after its references are filled in. If that fails, as
+when a block has rotted at the standby, nothing is applied. The standby logs "must be sent again in
+full", and the source reconnects and makes no references for 30 s.
+
 ## The goals
 
 PostgreSQL meets its goal up to 256 MiB (0.20 to 0.38) and misses it at 1 GiB (0.63). InnoDB misses it (0.62

@@ -1,4 +1,4 @@
-"""The C++ folders use each other only as the table in docs/architecture.md allows."""
+"""The C++ folders use each other only as docs/contributing/architecture.md allows."""
 
 import re
 from pathlib import Path
@@ -6,7 +6,7 @@ from pathlib import Path
 ROOT = Path(__file__).parent.parent
 FOLDERS = {path.parent.name: path.parent for top in ("src", "lab", "testing")
            for path in (ROOT / top).rglob("CMakeLists.txt")}
-PAGE = (ROOT / "docs" / "architecture.md").read_text()
+PAGE = (ROOT / "docs" / "contributing" / "architecture.md").read_text()
 TABLE = PAGE.split("## Which folder may use which")[1].split("\n## ")[0]
 LAYER = {folder: int(layer) for layer, folder in re.findall(r"^\| (\d+) \| `(\w+)`", TABLE, re.M)}
 

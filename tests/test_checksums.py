@@ -1,4 +1,4 @@
-"""Volume files that rot, go back or vanish, where no other copy can help; see docs/disks.md."""
+"""Volume files that rot, go back or vanish, where no other copy can help."""
 
 import os
 import shutil

@@ -2,7 +2,6 @@
 
 import json
 import os
-import re
 import shutil
 import signal
 import subprocess
@@ -15,8 +14,8 @@ import nbd
 import pytest
 
 from harness import Lab, wait_until
+from manual import commands
 
-DOCS = Path(__file__).parents[1] / "docs"
 SMALL = {"volume_size": "32MiB", "journal_size": "2MiB", "split": True}
 SECTOR = 4096
 
@@ -292,14 +291,14 @@ def test_etcd_member_with_a_lost_disk_returns_by_the_documented_commands(lab):
     group = process.stat().st_gid
     others = ",".join(f"https://{members[name]['address']}:2379"
                       for name in ("west-etcd-0", "west-etcd-2"))
-    commands = re.findall(r"```sh\n(.*?)```", (DOCS / "etcd.md").read_text(), re.DOTALL)[0]
+    script, = commands("runbook.md#replace-an-etcd-member")
 
     with steady_mail(lab):
         lab.kill("west-etcd-1")
         shutil.rmtree(lost["data_dir"])
         killed = lab.status("west")["committed_cut"]
         wait_until(lambda: lab.status("west")["committed_cut"] > killed + 40, "a quorum of two")
-        subprocess.run(["sh", "-ec", commands], check=True, env=os.environ | {
+        subprocess.run(["sh", "-ec", script], check=True, env=os.environ | {
             "TLS": str(lab.dir / "tls"), "OTHERS": others, "NAME": "west-etcd-1",
             "PEER_URL": f"https://{lost['address']}:2380"})
         lab.spawn("replacement", "nsenter", f"--net=/proc/{members['west-0']['pid']}/ns/net",

@@ -1,4 +1,4 @@
-"""Adopted devices and files that swap names, are renumbered or are moved; see docs/disks.md."""
+"""Adopted devices and files that swap names, are renumbered or are moved."""
 
 import pytest
 

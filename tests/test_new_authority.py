@@ -11,7 +11,7 @@ from test_takeover import stood_in_for, wait_until_mirrored
 
 
 def replace_authority(lab: Lab) -> None:
-    """With new keys for everybody, and otherwise as docs/security.md says."""
+    """With new keys for everybody, and otherwise as docs/replacing-the-authority.md says."""
     members, tls = lab.members(), lab.dir / "tls"
     lab.stop("all")
     for certificate in [tls / "ca.crt", *set(tls.glob("*.crt")) - {tls / "ca.crt"}]:

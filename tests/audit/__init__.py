@@ -1,4 +1,4 @@
 """An outside check of the promises, which shares no code with the lab's load and checker.
 
-See docs/guarantees.md.
+See docs/contributing/audit.md.
 """

@@ -1,4 +1,4 @@
-"""What end-to-end tests use to run Tidemark as an operator would. See docs/lab.md."""
+"""Lets end-to-end tests run Tidemark as an operator would. See docs/contributing/lab.md."""
 
 from .lab import Lab
 from .programs import BIN, run, wait_until, xxh3

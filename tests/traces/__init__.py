@@ -1,1 +1,1 @@
-"""Records what real storage engines write while they do mail work: see docs/link.md."""
+"""Records what real storage engines write while they do mail work."""
