@@ -1,7 +1,7 @@
 // The NBD server: listens, and runs a session for each connection. Loop thread only.
 //
 // Destroying it closes every connection and removes the Unix socket. The loop, the catalog and
-// the logger must outlive it. docs/nbd.md lists the features and the limits.
+// the logger must outlive it. docs/formats/nbd.md lists the features and the limits.
 #pragma once
 
 #include <cstdint>

@@ -105,7 +105,7 @@ Status check_all_placed(env::Disk& disk, const std::string& folder, const pb::Vo
   return fail(
       "volume {} cannot be taken as it is: it lacks writes to blocks that could not be read, which "
       "are in {}. Remove its trust-volume- file and restart the node to have them mended, or first "
-      "put them in place as docs/disks.md says",
+      "put them in place as docs/runbook.md#shard-stopped says",
       before.name(), unplaced);
 }
 

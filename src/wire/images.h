@@ -1,4 +1,4 @@
-// What a standby's record says of its two images; see docs/two-images.md.
+// What a standby's record says of its two images; see docs/formats/site.md.
 //
 // While some shard is *left behind*, the committed cut is the *newest* image and covers the others.
 // The record then also names the *whole* image: the last cut that covered them all. A database with

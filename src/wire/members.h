@@ -1,4 +1,4 @@
-// Which shards a site's cuts cover; see docs/changing-the-group.md.
+// Which shards a site's cuts cover; see docs/formats/site.md.
 //
 // A cut is in write order across any shards that hold it, since each vouched for it by itself. So
 // a shard joins with a committed cut that it holds, and leaves only by an operator's order.

@@ -1,4 +1,4 @@
-// A whole group in one process, from one seed, with the oracle watching. See docs/simulator.md.
+// A whole group in one process, from one seed, under the oracle: docs/contributing/simulator.md.
 //
 //   Cluster cluster(seed);
 //   ASSERT_OK(cluster.start());  // Streaming, under load.

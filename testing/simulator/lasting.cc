@@ -117,7 +117,7 @@ constexpr auto kFaults = std::to_array<Fault>({
 
 enum class Owed { kNothing, kNewestImage, kWholeImage };
 
-// As docs/machine-loss.md promises it.
+// As docs/guarantees.md promises it.
 Owed owed_despite(Mayhem& m, const Fault& fault, const std::string& node) {
   const config::Config& config = m.cluster.config();
   const std::string site = site_of(m, node);

@@ -111,7 +111,7 @@ bool Mayhem::has_lost_every_image_of_a_shard() {
 
 namespace {
 
-// As docs/machine-loss.md says. The disk cannot be wiped like a standby's: it has shards of its
+// As docs/runbook.md says. The disk cannot be wiped like a standby's: it has shards of its
 // own.
 bool discard_damaged_local_copy(Hosts& hosts, const std::string& name) {
   const node::Node& node = *hosts.node(name);
