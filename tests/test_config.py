@@ -75,8 +75,9 @@ def test_only_the_operators_file_is_edited_and_every_node_gets_it(lab):
     edited.write_text(original.replace("[replication]", '[replication]\nbandwidth_cap = "50 MB/s"')
                       + '\n[history]\nwindow = "1 h"\ninterval = "250 ms"\n')
     lab.kill("west")
-    rehearsal = run(BIN / "tidemark", "reload", site="east", config=edited, dry_run=True).stdout
-    assert 'Will set history.window to "1 h".' in rehearsal
+    rehearsal = run(BIN / "tidemark", "reload", site="east", config=edited, dry_run=True,
+                    check=False)
+    assert rehearsal.returncode == 2 and 'Will set history.window to "1 h".' in rehearsal.stdout
     assert lab.status("east")["bandwidth_cap_bytes_per_second"] == 0
     assert "did not answer" in run(BIN / "tidemark", "reload", site="east", config=edited).stdout
     assert lab.status("east")["bandwidth_cap_bytes_per_second"] == 50_000_000

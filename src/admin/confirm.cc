@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "admin/consent.h"
 #include "admin/orders.h"
 
 namespace tidemark::admin {
@@ -61,7 +62,7 @@ Status confirm(Desk& desk, const std::string& site, bool is_meant) {
         "without the writes since.",
         name_a_few({silent.begin(), silent.end()})));
   }
-  if (!is_meant) return fail("nothing was changed: add --yes to confirm");
+  if (!is_meant) return needs_yes("nothing was changed: add --yes to confirm");
 
   proto::Request order;
   order.set_confirm(status.epoch.number());

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "admin/consent.h"
 #include "admin/orders.h"
 #include "base/life.h"
 #include "config/quantity.h"
@@ -102,7 +103,8 @@ Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint6
   }
 }
 
-Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed) {
+Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed,
+              const OnPlan& on_plan) {
   const config::Config& config = desk.config();
   const std::string source_site = desk.find_source();
   const Answers at_source = desk.ask(source_site);
@@ -150,7 +152,8 @@ Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed) {
     return fail("no shard would be left in the group");
   }
   say_what_leaves(desk, shards);
-  if (!is_confirmed) return fail("nothing was changed: add --yes to detach");
+  if (on_plan) on_plan(shards);
+  if (!is_confirmed) return needs_yes("nothing was changed: add --yes to detach");
   if (has_source) TRY(dismiss(desk, source.site, absent_ids));
   // A site that is silent may have rejoined, and then waits for these shards.
   const bool may_be_standby = standby.state == State::kUnreachable
@@ -162,7 +165,8 @@ Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed) {
 }
 
 Status attach(Desk& desk, const std::string& site, const std::vector<std::string>& databases,
-              bool is_confirmed, bool takes_a_mix, const EndCarryBacks& end_carry_backs) {
+              bool is_confirmed, bool takes_a_mix, const EndCarryBacks& end_carry_backs,
+              const OnPlan& on_plan) {
   const config::Config& config = desk.config();
   const Answers before = desk.ask(site);
   const SiteStatus status = summarize(config, site, before);
@@ -197,9 +201,10 @@ Status attach(Desk& desk, const std::string& site, const std::vector<std::string
   if (!ends_holds) TRY(check_none_is_held(config, status, found));
   desk.say(
       fmt::format("These databases will take writes as they are: {}.", fmt::join(found, ", ")));
+  if (on_plan) on_plan(found);
   desk.say("Their volumes may be old or incomplete, and may not match each other.");
   if (ends_holds) desk.say("They first take in what has crossed of an unfinished carry-back.");
-  if (!is_confirmed) return fail("nothing was changed: add --yes to attach");
+  if (!is_confirmed) return needs_yes("nothing was changed: add --yes to attach");
   if (ends_holds) {
     TRY(end_carry_backs(status, found));
     TRY(check_none_is_held(config, desk.look(site), found));

@@ -6,8 +6,11 @@
 
 namespace tidemark::admin {
 
+using OnPlan = std::function<void(const std::vector<std::string>& chosen)>;
+
 // No `shards`: all that hold the recovery point back.
-Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed);
+Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed,
+              const OnPlan& on_plan = {});
 
 // Releases the volumes of these databases that an unfinished carry-back holds.
 using EndCarryBacks = std::function<Status(const SiteStatus&, const std::vector<std::string>&)>;
@@ -16,7 +19,7 @@ using EndCarryBacks = std::function<Status(const SiteStatus&, const std::vector<
 // One that a carry-back has left part old and part new is refused, unless it `takes_a_mix`.
 Status attach(Desk& desk, const std::string& site, const std::vector<std::string>& databases,
               bool is_confirmed, bool takes_a_mix = false,
-              const EndCarryBacks& end_carry_backs = {});
+              const EndCarryBacks& end_carry_backs = {}, const OnPlan& on_plan = {});
 
 // Returns once the site's record has none of these shards as a member.
 Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint64_t>& shard_ids);

@@ -2,6 +2,7 @@
 
 #include <cerrno>
 
+#include "admin/consent.h"
 #include "admin/older_image.h"
 #include "admin/orders.h"
 #include "admin/outlook.h"
@@ -253,7 +254,7 @@ void Promotion::inspect() {
         const wire::Epoch& epoch = status.epoch;
         if (other.highest.epoch().number() > epoch.number()) return enter_unless_deposed(epoch);
         if (!events_.confirm(status)) {
-          return epoch.is_planned() ? enter_unless_deposed(epoch) : finish(fail(kAddYes));
+          return epoch.is_planned() ? enter_unless_deposed(epoch) : finish(needs_yes(kAddYes));
         }
         proto::Request word;
         word.set_confirm(epoch.number());
@@ -314,7 +315,7 @@ Status Promotion::check_begun(const wire::Epoch& epoch, const Answers& answers) 
   if (witnesses >= std::min<std::ptrdiff_t>(2, std::ssize(config_.nodes_of(options_.site)))) {
     return {};
   }
-  return fail(
+  return needs_yes(
       "nothing was changed: epoch {}, which {}, is said to have begun, but {} and no two nodes "
       "are in it. If you began it, add --yes. If not, a node's key has been misused",
       epoch.number(), plan_of(epoch), warranted.error().message);
@@ -322,7 +323,8 @@ Status Promotion::check_begun(const wire::Epoch& epoch, const Answers& answers) 
 
 // A deposed site's image is promoted as that of a rejoin which has received nothing.
 void Promotion::inspect_fork(const SiteStatus& status) {
-  if (!std::exchange(is_confirmed_, true) && !events_.confirm(status)) return finish(fail(kAddYes));
+  if (!std::exchange(is_confirmed_, true) && !events_.confirm(status))
+    return finish(needs_yes(kAddYes));
   order_rejoin(survey_, config_, options_.site, status.epoch.number(),
                [this](const Result<SiteStatus>& rejoined) {
                  rejoined ? inspect() : finish(std::unexpected(rejoined.error()));
@@ -338,7 +340,7 @@ void Promotion::offer(const Answers& answers) {
   if (const Status possible = check(status); !possible) {
     return finish(std::unexpected(possible.error()));
   }
-  if (!is_confirmed_ && !events_.confirm(status)) return finish(fail(kAddYes));
+  if (!is_confirmed_ && !events_.confirm(status)) return finish(needs_yes(kAddYes));
   shown_cut_ = status.committed_cut;
   freeze();
 }

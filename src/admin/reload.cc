@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "admin/best_copies.h"
+#include "admin/consent.h"
 #include "admin/orders.h"
 #include "admin/reload_turns.h"
 #include "group/lines.h"
@@ -39,7 +40,7 @@ std::set<std::string> starting_shards(const Answers& answers, bool only_if_held_
 
 class Reload {
  public:
-  Reload(Desk& desk, const config::Document& file, ReloadOptions options)
+  Reload(Desk& desk, const config::Document& file, const ReloadOptions& options)
       : desk_(desk), file_(file), config_(desk.config()), options_(options), lines_(desk.env()) {}
 
   Status run(const std::function<env::Etcd&(const std::string&)>& etcd_of) {
@@ -50,7 +51,7 @@ class Reload {
     describe();
     if (options_.is_dry_run) return {};
     if (!removals_.empty() && !options_.may_remove) {
-      return fail("nothing was changed: add --yes to remove");
+      return needs_yes("nothing was changed: add --yes to remove");
     }
     if (must_commit_first()) TRY(unchanged(await_commit()));
     const auto edition = is_present() ? Result<Edition>(*latest()) : accept(etcd);
@@ -226,6 +227,11 @@ class Reload {
       desk_.say("What is removed is no longer served or protected. No volume's file is deleted.");
     }
     if (changes_.empty() && removals_.empty()) desk_.say("The file changes nothing.");
+    ReloadPlan plan{changes_, removals_};
+    for (const auto& [name, node] : config_.nodes) {
+      if (!rehearsed_.contains(name)) plan.silent_nodes.insert(name);
+    }
+    if (options_.on_plan) options_.on_plan(plan);
   }
 
   std::optional<Edition> latest() const {
@@ -406,7 +412,7 @@ class Reload {
   Desk& desk_;
   const config::Document& file_;
   const config::Config& config_;
-  ReloadOptions options_;
+  const ReloadOptions& options_;
   group::Lines lines_;
   group::Lines rehearsal_lines_{desk_.env()};  // They stay open, which shows that this still runs.
   std::uint64_t epoch_ = 0;
@@ -426,7 +432,8 @@ class Reload {
 }  // namespace
 
 Status reload(Desk& desk, const config::Document& file,
-              const std::function<env::Etcd&(const std::string&)>& etcd_of, ReloadOptions options) {
+              const std::function<env::Etcd&(const std::string&)>& etcd_of,
+              const ReloadOptions& options) {
   Reload attempt(desk, file, options);
   const Status outcome = attempt.run(etcd_of);
   return attempt.has_lost_to_the_first() ? Reload(desk, file, options).run(etcd_of) : outcome;

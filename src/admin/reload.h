@@ -7,14 +7,21 @@
 
 namespace tidemark::admin {
 
+struct ReloadPlan {
+  std::set<std::string> changes;  // Each is for an operator to read.
+  std::set<std::string> removals;
+  std::set<std::string> silent_nodes;
+};
+
 struct ReloadOptions {
   bool may_remove = false;
   bool is_dry_run = false;
+  std::function<void(const ReloadPlan&)> on_plan;
 };
 
 // The desk has the file's config. `etcd_of` gives a site's etcd.
 Status reload(Desk& desk, const config::Document& file,
               const std::function<env::Etcd&(const std::string& site)>& etcd_of,
-              ReloadOptions options);
+              const ReloadOptions& options);
 
 }  // namespace tidemark::admin

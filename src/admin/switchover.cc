@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "admin/consent.h"
 #include "admin/orders.h"
 #include "base/rules.h"
 #include "config/quantity.h"
@@ -100,7 +101,7 @@ void Switchover::await_small_backlog() {
     }
     // After an interrupted run, they have lost their disks already.
     if (spares_clients_ && source.quiesced_shards == 0 && !source.fitness.exports_in_use.empty()) {
-      return finish(fail(
+      return finish(needs_yes(
           "nothing was changed: site {} has clients, which would lose their disks. Stop them, or "
           "add --yes{}",
           old_site_, list_exports(source.fitness.exports_in_use)));

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/output.h"
 #include "pki/issue.h"
 #include "setup/bundles.h"
 
@@ -12,6 +13,7 @@ struct RenewOptions {
 
 Status renew(const RenewOptions& options) {
   TRY(setup::renew_bundles(options.dir, std::chrono::days(options.days)));
+  report() = {{"dir", options.dir}, {"days", options.days}};
   fmt::print(
       "Renewed every certificate for {1} days. Copy the tls folder of {0}/operator and of each "
       "{0}/hosts/HOST out again.\n"

@@ -3,19 +3,27 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
+#include "cli/output.h"
 #include "setup/service.h"
 
 namespace tidemark::cli {
 
-CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& description,
+CLI::App& add_service(CLI::App& app, const std::string& name, const std::string& description,
                       std::function<Status()> run) {
   return *app.add_subcommand(name, description)->callback([run = std::move(run)] {
-    const Status outcome = run();
-    if (outcome) return;
-    std::fflush(stdout);
-    fmt::print(stderr, "tidemark: {}\n", outcome.error().message);
-    throw CLI::RuntimeError(1);
+    throw CLI::RuntimeError(finish(run()));
   });
+}
+
+CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& description,
+                      std::function<Status()> run) {
+  auto json = std::make_shared<bool>();
+  CLI::App& command = add_service(app, name, description, [json, run = std::move(run)]() -> Status {
+    if (*json) TRY(begin_json());
+    return run();
+  });
+  command.add_flag("--json", *json, "Answer in JSON. Prose goes to standard error");
+  return command;
 }
 
 void add_config_option(CLI::App& command, std::string& path) {

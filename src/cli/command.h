@@ -9,7 +9,10 @@
 
 namespace tidemark::cli {
 
-// Adds a subcommand. An error from `run` is printed, and the program then exits with 1.
+// Adds a subcommand that has no report, as it is for systemd to run.
+CLI::App& add_service(CLI::App& app, const std::string& name, const std::string& description,
+                      std::function<Status()> run);
+// Adds a subcommand with --json; see output.h.
 CLI::App& add_command(CLI::App& app, const std::string& name, const std::string& description,
                       std::function<Status()> run);
 

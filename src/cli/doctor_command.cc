@@ -2,6 +2,7 @@
 #include <array>
 
 #include "cli/command.h"
+#include "cli/output.h"
 #include "config/load.h"
 #include "setup/doctor.h"
 #include "setup/service.h"
@@ -15,14 +16,17 @@ Status consult(const Invocation& invocation) {
     TRY(setup::become_service_user(invocation.config_path));
   auto config = config::load_config(invocation.config_path);
   TRY(config);
-  const setup::Report report = setup::examine(std::move(*config), invocation.identity);
-  for (const auto& [verdict, topic, text] : report.findings) {
-    fmt::print("{:<4}  {:<12}  {}\n", kLabels.at(std::to_underlying(verdict)), topic, text);
+  const auto findings = setup::examine(std::move(*config), invocation.identity).findings;
+  Json& checks = report()["checks"] = Json::array();
+  for (const auto& [verdict, topic, text] : findings) {
+    const char* label = kLabels.at(std::to_underlying(verdict));
+    checks.push_back({{"verdict", label}, {"topic", topic}, {"text", text}});
+    if (!speaks_json()) fmt::print("{:<4}  {:<12}  {}\n", label, topic, text);
   }
   const auto failures =
-      std::ranges::count(report.findings, setup::Verdict::kFailure, &setup::Finding::verdict);
+      std::ranges::count(findings, setup::Verdict::kFailure, &setup::Finding::verdict);
   if (failures == 0) return {};
-  return fail("{} of {} checks failed", failures, report.findings.size());
+  return fail("{} of {} checks failed", failures, findings.size());
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "admin/consent.h"
+#include "cli/output.h"
 #include "config/quantity.h"
 #include "history/moment.h"
 #include "history/site_drill.h"
@@ -23,6 +25,10 @@ struct DrillOptions {
 std::string describe(const history::proto::Point& point) {
   return fmt::format("cut {}, of {}", point.cut().number(),
                      history::format_moment(point.unix_ms() * 1ms));
+}
+
+Json json_of(const history::proto::Point& point) {
+  return {{"cut", point.cut().number()}, {"time", history::format_moment(point.unix_ms() * 1ms)}};
 }
 
 // `promote --at` would take that time for an earlier point.
@@ -56,15 +62,28 @@ Status check_same_point(const wire::Epoch& epoch, const history::PointName& at) 
 DrillStatus inspect(Session& session, SiteDrill& drill) {
   const auto status = session.await<DrillStatus>([&](auto done) { drill.inspect(done); });
   for (const std::string& problem : status.problems) fmt::print(stderr, "{}\n", problem);
+  report() = {{"running", !status.node_of.empty()},
+              {"written_bytes", status.written_bytes},
+              {"problems", status.problems}};
   return status;
 }
 
 void print_exports(const config::Config& config, const DrillStatus& drill) {
+  report()["point"] = json_of(drill.point);
+  Json& all = report()["exports"] = Json::array();
   for (const auto& [shard, node] : drill.node_of) {
     for (const config::Volume& volume : config.shards.at(shard).volumes) {
       if (drill.lacking_volumes.contains(volume.name)) continue;
       const auto name = drill.export_name(shard, volume.name);
-      fmt::print("{} {}\n", volume.name, uri_of(config.nodes.at(node), name));
+      const std::string uri = uri_of(config.nodes.at(node), name);
+      if (!speaks_json()) fmt::print("{} {}\n", volume.name, uri);
+      all.push_back({{"export", name},
+                     {"uri", uri},
+                     {"volume", volume.name},
+                     {"database", volume.database},
+                     {"shard", shard},
+                     {"node", node},
+                     {"host", config.nodes.at(node).address.host}});
     }
   }
 }
@@ -88,7 +107,8 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
   if (!options.yes && !in_use.empty()) {
     drill.forbid_replacing(
         {"nothing was changed: another drill is running, and has clients. Stop them, or add --yes" +
-         admin::list_exports(in_use)});
+             admin::list_exports(in_use),
+         admin::kNeedsYes});
   }
   std::optional<history::SnapshotStatus> original;
   if (options.snapshot) {
@@ -124,19 +144,25 @@ Status stop(Session& session, SiteDrill& drill, const DrillOptions& options) {
   if (status.written_bytes != 0) {
     fmt::print("Stopping the drill discards the {} that were written to it.\n",
                config::format_size(status.written_bytes));
-    if (!options.yes) return fail("nothing was changed: add --yes to stop the drill");
+    if (!options.yes) return admin::needs_yes("nothing was changed: add --yes to stop the drill");
   }
   TRY(session.await<Status>([&](auto done) { drill.stop(options.yes, done); }));
   if (status.silent_copies != 0) {
     return fail("{} copies did not answer, and may still run a drill: run this again later",
                 status.silent_copies);
   }
+  report()["running"] = false;
   fmt::print("{}\n", status.node_of.empty() ? "No drill is running." : "The drill has stopped.");
   return {};
 }
 
 Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/) {
   const DrillStatus status = inspect(session, drill);
+  report().update({{"point", status.node_of.empty() ? Json() : json_of(status.point)},
+                   {"used_bytes", status.used_bytes},
+                   {"history_bytes", status.history_bytes},
+                   {"points", Json::array()},
+                   {"partial_points", Json::array()}});
   if (!status.node_of.empty()) {
     fmt::print("A drill is running at {}, on {} of {} shards: {} written, {} of disk used.\n",
                describe(session.config(), status), status.node_of.size(),
@@ -148,6 +174,7 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
   fmt::print("The history takes {}, and every shard can go back to {} points.\n",
              config::format_size(status.history_bytes), status.points.size());
   for (const auto& point : status.points) {
+    report()["points"].push_back(json_of(point));
     fmt::print("{} cut {}\n", history::format_moment(point.unix_ms() * 1ms), point.cut().number());
   }
   for (const auto& point : status.partial_points) {
@@ -158,6 +185,7 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
     std::ranges::copy(
         admin::databases_with(session.config(), {point.evicted().begin(), point.evicted().end()}),
         std::back_inserter(lacking));
+    report()["partial_points"].emplace_back(json_of(point))["without"] = lacking;
     fmt::print("Only for a drill: {}, without {}\n", describe(point), admin::name_a_few(lacking));
   }
   return {};
@@ -185,6 +213,7 @@ Result<history::Reservation> reserve_point(Session& session, const std::string& 
   const auto past = session.await<Result<history::Reservation>>(
       [&](auto done) { drill.reserve(*name, is_pledge, done); });
   TRY(past);
+  report()["back_to"] = json_of(past->point);
   fmt::print(
       "Site {} goes back to {}.\nPromoting it there discards every point, snapshot and write "
       "since: "

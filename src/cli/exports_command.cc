@@ -1,11 +1,11 @@
 #include <boost/url/encode.hpp>
 #include <boost/url/rfc/unreserved_chars.hpp>
 #include <boost/url/src.hpp>
-#include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "admin/orders.h"
 #include "cli/command.h"
+#include "cli/output.h"
 #include "cli/reader.h"
 #include "config/address.h"
 #include "group/placement.h"
@@ -26,7 +26,6 @@ std::string uri_of(const config::Node& node, const std::string& volume) {
 namespace {
 
 struct Options {
-  bool json = false;
   std::string node;
 };
 
@@ -128,7 +127,7 @@ Status print_exports(const Invocation& invocation, const Options& options) {
       std::ranges::count(session.config().nodes_of(invocation.site), options.node) == 0) {
     return fail("site {} has no node \"{}\"", invocation.site, options.node);
   }
-  auto all = nlohmann::ordered_json::array();
+  auto all = Json::array();
   const Nanos deadline = session.desk().now() + wire::kStallGrace;
   std::optional<Witnesses> asked(std::in_place, session, invocation.site);
   while (asked->may_soon_know_more() && session.desk().now() < deadline) {
@@ -166,7 +165,7 @@ Status print_exports(const Invocation& invocation, const Options& options) {
       const auto life = coverage.lives.find(exported);
       const std::string full_name =
           admin::export_name(exported, life == coverage.lives.end() ? "" : life->second);
-      if (!options.json) fmt::print("{} {}\n", exported, uri_of(node, full_name));
+      if (!speaks_json()) fmt::print("{} {}\n", exported, uri_of(node, full_name));
       all.push_back({{"export", full_name},
                      {"uri", uri_of(node, full_name)},
                      {"volume", volume.name},
@@ -178,7 +177,7 @@ Status print_exports(const Invocation& invocation, const Options& options) {
                      {"in_use", status.fitness.exports_in_use.contains(exported)}});
     }
   }
-  if (options.json) fmt::print("{}\n", all.dump());
+  report() = all;
   if (unknown.empty()) return {};
   return fail("the exports of {} are left out, as no node can tell their present names{}",
               admin::name_a_few(unknown), causes_of(status));
@@ -191,7 +190,6 @@ void add_exports_command(CLI::App& app) {
   CLI::App& command = add_site_command(
       app, "exports", "List each volume with its NBD URI",
       [options](const Invocation& invocation) { return print_exports(invocation, *options); });
-  command.add_flag("--json", options->json, "As a JSON array, with each one's database and node");
   command.add_option("--node", options->node, "Only those of this node");
 }
 

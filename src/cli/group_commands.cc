@@ -6,6 +6,7 @@
 #include "admin/detachment.h"
 #include "admin/reload.h"
 #include "cli/command.h"
+#include "cli/output.h"
 #include "cli/reader.h"
 #include "group/placement.h"
 #include "rejoin/carry_back.h"
@@ -55,15 +56,43 @@ Result<std::vector<std::string>> shards_named(admin::Desk& desk,
   return std::vector(shards.begin(), shards.end());
 }
 
+Status detach_shards(admin::Desk& desk, const Options& options) {
+  const auto shards = shards_named(desk, options.names);
+  TRY(shards);
+  auto on_plan = [&config = desk.config()](const std::vector<std::string>& chosen) {
+    report() = {{"shards", chosen},
+                {"databases", admin::databases_with(config, admin::volumes_of(config, chosen))}};
+  };
+  on_plan({});
+  return admin::detach(desk, *shards, options.yes, on_plan);
+}
+
+Status attach_databases(admin::Desk& desk, const std::string& site, const Options& options) {
+  auto on_plan = [](const std::vector<std::string>& chosen) { report()["databases"] = chosen; };
+  on_plan({});
+  return admin::attach(desk, site, options.names, options.yes, options.takes_a_mix,
+                       rejoin::ending_mixes_at(desk), on_plan);
+}
+
 Status reload_file(const Invocation& invocation, const Options& options) {
   const auto file = load_site_file(invocation);
   TRY(file);
   const auto opened = Session::open(invocation, *file);
   TRY(opened);
   Session& session = **opened;
-  return admin::reload(session.desk(), *file,
-                       [&](const std::string& site) -> env::Etcd& { return session.etcd_of(site); },
-                       {.may_remove = options.yes, .is_dry_run = options.dry_run});
+  bool differs = false;
+  auto on_plan = [&](const admin::ReloadPlan& plan) {
+    differs = !plan.changes.empty() || !plan.removals.empty();
+    report() = {{"changes", plan.changes},
+                {"removals", plan.removals},
+                {"silent_nodes", plan.silent_nodes}};
+  };
+  TRY(admin::reload(
+      session.desk(), *file,
+      [&](const std::string& site) -> env::Etcd& { return session.etcd_of(site); },
+      {.may_remove = options.yes, .is_dry_run = options.dry_run, .on_plan = on_plan}));
+  if (options.dry_run && differs) set_outcome(Outcome::kDiffers);
+  return {};
 }
 
 Status print_config(const Invocation& invocation) {
@@ -71,7 +100,8 @@ Status print_config(const Invocation& invocation) {
   TRY(opened);
   const std::string& text = (*opened)->group_text();
   if (text.empty()) return fail("no node of site {} that answers holds a config", invocation.site);
-  fmt::print("{}", text);
+  report()["text"] = text;
+  if (!speaks_json()) fmt::print("{}", text);
   return {};
 }
 
@@ -79,12 +109,9 @@ Status print_config(const Invocation& invocation) {
 
 void add_group_commands(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  CLI::App& detach = add_errand(app, "detach", "Let the group go on without shards that are away",
-                                [options](admin::Desk& desk, const Invocation&) -> Status {
-                                  const auto shards = shards_named(desk, options->names);
-                                  TRY(shards);
-                                  return admin::detach(desk, *shards, options->yes);
-                                });
+  CLI::App& detach = add_errand(
+      app, "detach", "Let the group go on without shards that are away",
+      [options](admin::Desk& desk, const Invocation&) { return detach_shards(desk, *options); });
   detach.add_option("shard", options->names,
                     "Or a node, or a database. Default: all that hold the recovery point back");
   detach.add_flag("--yes", options->yes, "Do it. Without this, only say which databases leave");
@@ -92,8 +119,7 @@ void add_group_commands(CLI::App& app) {
   CLI::App& attach =
       add_errand(app, "attach", "Serve databases that a promotion withheld, as they are",
                  [options](admin::Desk& desk, const Invocation& invocation) {
-                   return admin::attach(desk, invocation.site, options->names, options->yes,
-                                        options->takes_a_mix, rejoin::ending_mixes_at(desk));
+                   return attach_databases(desk, invocation.site, *options);
                  });
   attach.add_option("database", options->names, "Default: all that are withheld");
   attach.add_flag("--yes", options->yes, "Do it. Without this, only name them");
@@ -112,7 +138,8 @@ void add_group_commands(CLI::App& app) {
       [options](const Invocation& invocation) { return reload_file(invocation, *options); });
   reload.add_flag("--yes", options->yes,
                   "Allow removals, and a shorter history. No volume's file is deleted");
-  reload.add_flag("--dry-run", options->dry_run, "Only check the file, and say what would change");
+  reload.add_flag("--dry-run", options->dry_run,
+                  "Only say what would change. Exit with 2 if anything");
 
   add_site_command(app, "config", "Print the config that the site's nodes run on", print_config);
 }

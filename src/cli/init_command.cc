@@ -1,4 +1,7 @@
+#include <ranges>
+
 #include "cli/command.h"
+#include "cli/output.h"
 #include "config/quantity.h"
 #include "setup/bundles.h"
 #include "setup/plan.h"
@@ -43,6 +46,12 @@ Status init(InitOptions options) {
   TRY(text);
   const auto config = setup::make_group_folder(options.dir, *text);
   TRY(config);
+  const auto nodes = std::views::keys(config->nodes);
+  const auto shards = std::views::keys(config->shards);
+  report() = {{"dir", options.dir},
+              {"config", options.dir + "/cluster.toml"},
+              {"nodes", std::vector(nodes.begin(), nodes.end())},
+              {"shards", std::vector(shards.begin(), shards.end())}};
   fmt::print(
       "Wrote {0}/cluster.toml, with {1} nodes and {2} shards.\n"
       "Keep {0} to yourself: tls/ca.key signs for the whole group.\n"

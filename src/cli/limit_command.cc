@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/output.h"
 #include "config/quantity.h"
 #include "pace/pacer.h"
 
@@ -26,6 +27,7 @@ Status set_limit(const Invocation& invocation, const std::string& rate) {
                "tidemark: site {} is not the source, so this caps nothing until it is promoted\n",
                invocation.site);
   }
+  report() = {{"site", invocation.site}, {"cap_bytes_per_second", or_null(cap)}};
   fmt::print("From about a second on, site {} ships with {}.\n", invocation.site,
              !cap        ? "the cap in its config"
              : *cap == 0 ? "no cap"

@@ -1,15 +1,24 @@
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>
+#include <span>
 
 #include "cli/command.h"
+#include "cli/output.h"
 
 namespace {
 
-// What a monitor reads as "unknown". No command gives it a meaning of its own.
-constexpr int kBadUsage = 3;
+using namespace tidemark::cli;
+
+// The command line could not be parsed, so no command has looked for --json.
+int refuse_usage(std::span<char*> words, const std::string& why) {
+  if (std::ranges::count(words, std::string_view("--json")) > 0) std::ignore = begin_json();
+  set_outcome(Outcome::kBadUsage);
+  return finish(tidemark::fail("{}", why));
+}
 
 int run(CLI::App& app, int argc, char** argv) {
+  const std::span words(argv, argc);
   try {
     app.parse(argc, argv);
     return 0;
@@ -17,20 +26,21 @@ int run(CLI::App& app, int argc, char** argv) {
     return outcome.get_exit_code();
   } catch (const CLI::ParseError& error) {
     if (error.get_exit_code() == 0) return app.exit(error);  // --help and --version.
-    if (!app.get_subcommands().empty()) {
-      app.exit(error);
-      return kBadUsage;
-    }
-    if (argc > 1) fmt::print(stderr, "tidemark: \"{}\" is not a command\n\n", argv[1]);
-    fmt::print(stderr, "{}", app.help());
-    return kBadUsage;
+    const bool is_no_command = app.get_subcommands().empty();
+    const int exit_code = refuse_usage(words, is_no_command && argc > 1
+                                                  ? fmt::format("\"{}\" is not a command", argv[1])
+                                                  : error.what());
+    fmt::print(stderr, "{}",
+               is_no_command ? "\n" + app.help() : "Run with --help for more information.\n");
+    return exit_code;
+  } catch (const std::exception& error) {
+    return finish(tidemark::fail("{}", error.what()));
   }
 }
 
 }  // namespace
 
 int main(int argc, char** argv) try {
-  using namespace tidemark::cli;
   CLI::App app("Keeps a remote site's copy of block volumes current and in write order.",
                "tidemark");
   app.set_version_flag("--version", "tidemark " TIDEMARK_VERSION);

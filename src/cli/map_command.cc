@@ -134,7 +134,7 @@ Status run_unmap(const MapOptions& options) {
 void add_map_commands(CLI::App& app) {
   auto options = std::make_shared<MapOptions>();
   auto add = [&](const std::string& name, const std::string& description, auto run) -> CLI::App& {
-    CLI::App& command = add_command(app, name, description, [=] { return run(*options); });
+    CLI::App& command = add_service(app, name, description, [=] { return run(*options); });
     add_config_option(command, options->config_path);
     command.add_option("--name", options->name, "The node. Default: the one whose key is here");
     return command;

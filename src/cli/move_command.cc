@@ -1,7 +1,7 @@
-#include <nlohmann/json.hpp>
 
 #include "admin/move.h"
 #include "cli/command.h"
+#include "cli/output.h"
 #include "map/release.h"
 
 namespace tidemark::cli {
@@ -10,7 +10,6 @@ namespace {
 struct Options {
   admin::MoveWish wish;
   bool yes = false;
-  bool json = false;
 };
 
 std::string describe(const admin::Move& move) {
@@ -19,22 +18,22 @@ std::string describe(const admin::Move& move) {
                      fmt::join(move.databases, ", "));
 }
 
-void print_json(const admin::MovePlan& plan) {
-  auto moves = nlohmann::ordered_json::array();
+void report_moves(const admin::MovePlan& plan, const Status& outcome) {
+  Json& moves = report() = Json::array();
   for (const admin::Move& move : plan.moves) {
     moves.push_back({{"shard", move.shard},
                      {"from", move.from},
                      {"to", move.to},
                      {"databases", move.databases},
                      {"done", move.is_done}});
+    if (!outcome && !move.is_done) moves.back()["error"] = outcome.error().message;
   }
-  fmt::print("{}\n", moves.dump());
 }
 
 Status follow_plan(Session& session, admin::MovePlan& plan, const Options& options) {
-  auto say = [out = options.json ? stderr : stdout](const std::string& step) {
-    fmt::print(out, "{}.\n", step);
-    std::fflush(out);
+  auto say = [](const std::string& step) {
+    fmt::print("{}.\n", step);
+    std::fflush(stdout);
   };
   for (const admin::Move& move : plan.moves) say(describe(move));
   const bool moves_any =
@@ -62,7 +61,7 @@ Status move_shards(const Invocation& invocation, const Options& options) {
   auto plan = admin::plan_move((*opened)->desk(), invocation.site, options.wish);
   if (!plan) return fail("nothing was moved: {}", plan.error().message);
   Status outcome = follow_plan(**opened, *plan, options);
-  if (options.json) print_json(*plan);
+  report_moves(*plan, outcome);
   return outcome;
 }
 
@@ -81,7 +80,6 @@ void add_move_command(CLI::App& app) {
       .add_flag("--home", options->wish.is_homeward, "Back home. A node gets its own shards back")
       ->excludes(to);
   command.add_flag("--yes", options->yes, "Do it. Without this, only show the plan");
-  command.add_flag("--json", options->json, "Print the plan and its outcome as a JSON array");
 }
 
 }  // namespace tidemark::cli

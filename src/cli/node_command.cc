@@ -213,7 +213,7 @@ Status run_node(const NodeOptions& options) {
 
 void add_node_command(CLI::App& app) {
   auto options = std::make_shared<NodeOptions>();
-  CLI::App& command = add_command(app, "node", "Run one node until SIGTERM or SIGINT",
+  CLI::App& command = add_service(app, "node", "Run one node until SIGTERM or SIGINT",
                                   [options] { return run_node(*options); });
   add_config_option(command, options->config_path);
   command.add_option("--name", options->name, "The node to be")->required();

@@ -6,6 +6,7 @@
 #include "admin/promotion.h"
 #include "cli/command.h"
 #include "cli/drill_command.h"
+#include "cli/output.h"
 #include "cli/restore_command.h"
 #include "config/quantity.h"
 #include "group/placement.h"
@@ -98,6 +99,31 @@ void say_what_is_lost(const admin::SiteStatus& status) {
   }
 }
 
+void report_plan(const admin::SiteStatus& status, const admin::PromotionOptions& wanted,
+                 const std::vector<std::string>& lacking) {
+  const std::uint64_t earlier_cut = wanted.back_to.number();
+  // The standby's lag says nothing of what either of those loses.
+  const bool goes_back = earlier_cut != 0 || wanted.image == admin::Image::kBeforeRejoin;
+  std::set withheld(lacking.begin(), lacking.end());
+  withheld.insert(status.coverage.withheld_volumes.begin(), status.coverage.withheld_volumes.end());
+  report().update({{"cut", earlier_cut != 0 ? earlier_cut : status.committed_cut},
+                   {"loses_at_most_seconds", goes_back ? Json() : or_null(status.lag)},
+                   {"withheld_volumes", withheld},
+                   {"source_connected", status.is_connected}});
+}
+
+void report_result(const config::Config& config, const wire::Epoch& epoch,
+                   const admin::Promotion& promotion) {
+  auto withheld = report().value("withheld_volumes", std::set<std::string>{});
+  std::ranges::copy(admin::withheld_by(config, epoch), std::inserter(withheld, withheld.end()));
+  const auto unfenced = std::views::keys(promotion.fenced().silent);
+  report().update({{"epoch", epoch.number()},
+                   {"cut", (epoch.has_back_to() ? epoch.back_to() : epoch.parent_cut()).number()},
+                   {"withheld_volumes", withheld},
+                   {"absent_shards", promotion.absent_shards()},
+                   {"unfenced_nodes", std::vector(unfenced.begin(), unfenced.end())}});
+}
+
 // Fails for what would refuse a promotion of the standby at any point. Changes nothing.
 Status rehearse(Session& session, const PromoteOptions& options) {
   bool is_possible = false;
@@ -162,6 +188,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
                  status.newest->cut, admin::name_a_few(status.newest->left_behind));
     }
     lacking = admin::withheld_by(session.config(), status, wanted);
+    report_plan(status, wanted, lacking);
     if (!lacking.empty()) {
       fmt::print("These volumes are not part of that cut, and will be withheld: {}.\n",
                  fmt::join(lacking, ", "));
@@ -190,6 +217,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
     epoch = run();
   }
   TRY(epoch);
+  report_result(session.config(), *epoch, *promotion);
   fmt::print("Site {} is the source of epoch {}, and its exports take writes.\n", invocation.site,
              epoch->number());
   if (epoch->has_back_to()) fmt::print("It went back to cut {}.\n", epoch->back_to().number());

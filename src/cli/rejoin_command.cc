@@ -1,10 +1,12 @@
 #include <fmt/ranges.h>
 
+#include "admin/consent.h"
 #include "admin/detachment.h"
 #include "admin/orders.h"
 #include "cli/command.h"
 #include "cli/lasting_observer.h"
 #include "cli/long_run.h"
+#include "cli/output.h"
 #include "config/quantity.h"
 #include "group/placement.h"
 #include "rejoin/carry_back.h"
@@ -38,6 +40,8 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
       admin::databases_with(session.config(), admin::volumes_of(session.config(), absent));
   const auto volumes = rejoin::volumes_to_carry_back(session.config(), deposed, promoted, given_up);
   TRY(volumes);
+  const auto carried = admin::databases_with(session.config(), {volumes->begin(), volumes->end()});
+  report().update({{"carried_back", carried}, {"not_carried_back", given_up}});
   fmt::print(
       "Rejoining gives site {0} the data of {1}. Each node first sets aside what {0} acknowledged "
       "after cut {2}, in DATA_DIR/shards/SHARD/salvage.\n",
@@ -48,9 +52,7 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
         "back: {2}. `tidemark attach` then serves them.\n"
         "Their older image stays until all has crossed, and what is replaced is set aside. "
         "So {0} needs room for all that differs, twice.\n",
-        source, status.site,
-        fmt::join(admin::databases_with(session.config(), {volumes->begin(), volumes->end()}),
-                  ", "));
+        source, status.site, fmt::join(carried, ", "));
   }
   if (!given_up.empty()) {
     fmt::print(
@@ -59,11 +61,14 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
         fmt::join(given_up, ", "), source, status.site);
   }
   std::fflush(stdout);
-  if (!yes) return fail("nothing was changed: add --yes to rejoin");
+  if (!yes) return admin::needs_yes("nothing was changed: add --yes to rejoin");
   const auto losses =
       rejoin::carry_back(session.env(), session.waiter(), session.config(),
                          summarize(session.config(), status.site, deposed), live, *volumes, rate);
   TRY(losses);
+  for (const auto& [volume, offset, length] : *losses) {
+    report()["lost_ranges"].push_back({{"volume", volume}, {"offset", offset}, {"length", length}});
+  }
   fmt::print("{}", rejoin::describe(*losses));
   return {};
 }
@@ -105,6 +110,10 @@ Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
   }
   TRY(absent);
   const auto stalled = stalled_shards(session, status.epoch.source_site(), options.without_nodes);
+  report() = {{"epoch", status.epoch.number()}, {"source", status.epoch.source_site()},
+              {"carried_back", Json::array()},  {"not_carried_back", Json::array()},
+              {"lost_ranges", Json::array()},   {"detached_shards", stalled},
+              {"promotable_cut", nullptr}};
   if (!stalled.empty()) {
     fmt::print(
         "Nobody can ship {} for that node, so it is detached. Its databases have no remote copy "
@@ -115,8 +124,8 @@ Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
   if (status.role == wire::Role::kDeposed) {
     TRY(prepare(session, status, options.yes, *rate, *absent));
   } else if ((!absent->empty() || !stalled.empty()) && !options.yes) {
-    return fail("nothing was changed: add --yes to go on without {}",
-                fmt::join(options.without_nodes, ", "));
+    return admin::needs_yes("nothing was changed: add --yes to go on without {}",
+                            fmt::join(options.without_nodes, ", "));
   }
   TRY(session.await<Result<admin::SiteStatus>>([&](auto done) {
     order_rejoin(survey, session.config(), invocation.site, status.epoch.number(), done);
@@ -147,6 +156,7 @@ Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
     std::fflush(stdout);
     session.sleep(200ms);
   }
+  report()["promotable_cut"] = status.committed_cut;
   fmt::print("It holds cut {}, and can be promoted.\n", status.committed_cut);
   return {};
 }

@@ -2,8 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "admin/consent.h"
 #include "cli/command.h"
 #include "cli/long_run.h"
+#include "cli/output.h"
 #include "config/quantity.h"
 #include "rejoin/carry_back.h"
 #include "restore/restoration.h"
@@ -122,6 +124,28 @@ void describe(const config::Config& config, const restore::Plan& plan, Nanos now
   std::fflush(stdout);
 }
 
+Json json_of(const restore::Plan& plan) {
+  Json shards = Json::array();
+  std::set<std::string> withheld;
+  for (const restore::ShardPlan& shard : plan.shards) {
+    withheld.insert(shard.withheld.begin(), shard.withheld.end());
+    shards.push_back({{"shard", shard.shard},
+                      {"node", shard.node},
+                      {"lost", shard.is_lost},
+                      {"from", or_null(shard.copy)},
+                      {"cut", shard.point.cut().number()},
+                      {"loses_writes_because", or_null(shard.loses_because)}});
+  }
+  for (const restore::Abandoned& left : plan.abandoned) {
+    withheld.insert(left.volumes.begin(), left.volumes.end());
+  }
+  return {{"shards", shards},
+          {"loses_writes", plan.loses_writes()},
+          {"databases_going_back", plan.databases},
+          {"withheld_volumes", withheld},
+          {"moved_bytes", 0}};
+}
+
 bool may_go_on(const restore::Plan& plan, const RestoreOptions& options) {
   if (options.yes || !plan.loses_writes()) return true;
   return !options.may_lose_on.empty() && std::ranges::all_of(plan.shards, [&](const auto& shard) {
@@ -182,8 +206,10 @@ Status restore_shards(Session& session, const RestoreOptions& options) {
       return fail(
           "nothing was changed: the standby has not said which volumes it has: run this again");
     }
+    report()["restore"] = json_of(plan);
     describe(session.config(), plan, session.env().clock.wall());
-    if (!may_go_on(plan, options)) return fail("nothing was changed: add --yes to restore");
+    if (!may_go_on(plan, options))
+      return admin::needs_yes("nothing was changed: add --yes to restore");
     has_begun = true;
     withholds = plan.withholds();
     if (!plan.shards.empty()) ticker.emplace(session.env().loop, say_progress);
@@ -206,6 +232,7 @@ Status restore_shards(Session& session, const RestoreOptions& options) {
     if (outcome) fmt::print("Every shard serves: there is nothing to restore.\n");
     return outcome;
   }
+  report()["restore"]["moved_bytes"] = restoration->progress().moved_bytes;
   if (!outcome) {
     return fail("{}. Run the command again: it keeps what it has moved", outcome.error().message);
   }
@@ -222,6 +249,7 @@ void add_restore_command(CLI::App& app) {
                        [options](const Invocation& invocation) -> Status {
                          const auto session = Session::open(invocation);
                          TRY(session);
+                         report()["restore"] = json_of({});
                          // A carry-back may have to wait for a shard that is lost.
                          const Status carried = finish_carry_backs(**session);
                          TRY(restore_shards(**session, *options));

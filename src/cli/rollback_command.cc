@@ -1,10 +1,10 @@
 #include <fmt/ranges.h>
 
-#include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "cli/command.h"
 #include "cli/long_run.h"
+#include "cli/output.h"
 #include "map/release.h"
 #include "restore/rollback.h"
 
@@ -19,7 +19,6 @@ struct RollbackOptions {
   std::string to;
   std::optional<std::string> at;
   std::string rate = "none";
-  bool json = false;
   bool yes = false;
 };
 
@@ -32,8 +31,8 @@ std::vector<std::string> volumes_of(const RollbackPart& part) {
   return {names.begin(), names.end()};
 }
 
-nlohmann::json as_json(const restore::RollbackOrder& order, const RollbackPlan& plan) {
-  nlohmann::json shards;
+Json as_json(const restore::RollbackOrder& order, const RollbackPlan& plan) {
+  Json shards;
   std::uint64_t differing_bytes = 0;
   for (const RollbackPart& part : plan.parts) {
     differing_bytes += part.differing_bytes;
@@ -44,8 +43,7 @@ nlohmann::json as_json(const restore::RollbackOrder& order, const RollbackPlan& 
   }
   const auto interrupted = std::views::keys(plan.interrupted);
   return {{"databases", order.databases},
-          {"snapshot",
-           plan.has_made_target ? nlohmann::json() : nlohmann::json(plan.target.about.name())},
+          {"snapshot", plan.has_made_target ? Json() : Json(plan.target.about.name())},
           {"cut", plan.target.about.point().cut().number()},
           {"time", time_of(plan)},
           {"differing_bytes", differing_bytes},
@@ -112,10 +110,10 @@ Status roll_back(const Invocation& invocation, const RollbackOptions& options) {
                forecast.time_left(share, session.env().clock.steady()));
   };
   const Ticker ticker(session.env().loop, say_progress);
-  nlohmann::json report;
   auto confirm = [&](const RollbackPlan& plan) -> Status {
-    report = as_json(order, plan);
-    if (!options.json) describe(order, plan);
+    report() = as_json(order, plan);
+    describe(order, plan);
+    if (!options.yes) set_outcome(Outcome::kNeedsYes);
     return options.yes ? Status{} : fail("add --yes to roll back");
   };
   std::optional<map::Release> release;
@@ -128,11 +126,10 @@ Status roll_back(const Invocation& invocation, const RollbackOptions& options) {
   Status outcome =
       restore::roll_back(desk, order, {confirm, stop_engines, [&] { release.reset(); }}, meter);
 
-  if (options.json && !report.is_null()) {
-    report["done"] = outcome.has_value();
-    report["moved_bytes"] = meter.progress.moved_bytes;
-    fmt::print("{}\n", report.dump(2));
-  } else if (outcome) {
+  if (!report().empty()) {
+    report().update({{"done", outcome.has_value()}, {"moved_bytes", meter.progress.moved_bytes}});
+  }
+  if (outcome) {
     fmt::print("Rolled back, with {} moved. `tidemark exports` lists the new names.\n",
                config::format_size(meter.progress.moved_bytes));
   }
@@ -151,7 +148,6 @@ void add_rollback_command(CLI::App& app) {
   command.add_option("--at", options->at, "Or else a time, or a cut, of the history")->excludes(to);
   command.add_option("--rate", options->rate, "A limit to how fast the snapshot is sent")
       ->capture_default_str();
-  command.add_flag("--json", options->json, "Print the plan and the outcome as JSON");
   command.add_flag("--yes", options->yes, "Carry out the plan, and do not only print it");
 }
 

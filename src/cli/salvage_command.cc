@@ -5,6 +5,7 @@
 #include "base/zeroes.h"
 #include "cli/command.h"
 #include "cli/long_run.h"
+#include "cli/output.h"
 #include "cli/salvage_folder.h"
 #include "history/divergence.h"
 #include "rejoin/salvage_reader.h"
@@ -107,6 +108,15 @@ Status salvage(const Invocation& invocation, const std::string& out) {
     to_compare.emplace(name, std::move(*output));
   }
   if (!to_compare.empty()) TRY(export_differences(session, status, promoted, to_compare));
+  std::vector<std::string> damaged;
+  for (const auto& [name, folder] : folders) {
+    if (folder.has_lost_writes()) damaged.push_back(name);
+  }
+  report() = {{"folder", root},
+              {"unserved_shards", unserved},
+              {"missing_shards", missing},
+              {"shards_on_lost_disks", on_lost_disks},
+              {"damaged_shards", damaged}};
   if (!unserved.empty()) {
     return fail(
         "only site {} can tell which writes of {} it lacks, and it does not serve them: run this "
@@ -124,10 +134,6 @@ Status salvage(const Invocation& invocation, const std::string& out) {
         "{}/SHARD.lost-disk, beside the other shards' writes. If the right disks exist, put them "
         "back and run this again",
         admin::name_a_few(on_lost_disks), root);
-  }
-  std::vector<std::string> damaged;
-  for (const auto& [name, folder] : folders) {
-    if (folder.has_lost_writes()) damaged.push_back(name);
   }
   if (!damaged.empty()) {
     return fail(

@@ -1,8 +1,7 @@
 #include <fmt/ranges.h>
 
-#include <nlohmann/json.hpp>
-
 #include "cli/drill_command.h"
+#include "cli/output.h"
 #include "config/quantity.h"
 #include "history/protocol.h"
 #include "history/site_snapshots.h"
@@ -13,7 +12,6 @@ namespace {
 using history::SiteSnapshots;
 using history::SnapshotList;
 using history::SnapshotStatus;
-using Json = nlohmann::ordered_json;
 
 constexpr Nanos kLongestKeep = 36'500 * 24h;
 
@@ -24,7 +22,6 @@ struct SnapshotOptions {
   std::optional<std::string> keep;
   std::optional<std::string> since;
   bool keeps_changes = false;
-  bool json = false;
 };
 
 std::string date_of(std::int64_t unix_ms) { return history::format_moment(unix_ms * 1ms); }
@@ -61,10 +58,6 @@ Json json_of(const config::Config& config, const SnapshotStatus& status) {
           {"problems", problems_of(config, status)}};
 }
 
-void print(const Json& json) {
-  fmt::print("{}\n", json.dump(-1, ' ', false, Json::error_handler_t::replace));
-}
-
 void print_line(const config::Config& config, const SnapshotStatus& status) {
   const history::proto::NamedSnapshot& about = status.about;
   fmt::print("{} {} cut {}, {}{}, kept until {}, of {}\n", about.name(),
@@ -92,7 +85,8 @@ Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& opti
   const auto made =
       session.await<Result<SnapshotStatus>>([&](auto done) { site.create(order, done); });
   TRY(made);
-  options.json ? print(json_of(session.config(), *made)) : print_line(session.config(), *made);
+  report() = json_of(session.config(), *made);
+  if (!speaks_json()) print_line(session.config(), *made);
   std::set<std::string> lacking;
   for (const auto& [name, shard] : session.config().shards) {
     for (const config::Volume& volume : shard.volumes) lacking.insert(volume.database);
@@ -105,15 +99,14 @@ Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& opti
   return {};
 }
 
-Status list(Session& session, SiteSnapshots& site, const SnapshotOptions& options) {
+Status list(Session& session, SiteSnapshots& site, const SnapshotOptions& /*options*/) {
   const auto listed = session.await<SnapshotList>([&](auto done) { site.list(done); });
   for (const std::string& problem : listed.problems) fmt::print(stderr, "{}\n", problem);
-  Json all = Json::array();
+  Json& all = report() = Json::array();
   for (const SnapshotStatus& one : listed.snapshots) {
-    options.json ? all.push_back(json_of(session.config(), one))
-                 : print_line(session.config(), one);
+    speaks_json() ? all.push_back(json_of(session.config(), one))
+                  : print_line(session.config(), one);
   }
-  if (options.json) print(all);
   if (listed.silent_shards.empty()) return {};
   return fail("there may be more, since no copy of {} answers", *listed.silent_shards.begin());
 }
@@ -152,7 +145,7 @@ Status list_exports(Session& session, SiteSnapshots& site, const SnapshotOptions
   if (status->about.keeps_only_changes()) return whole;
   const auto earlier = find_earlier(listed, *status, options.since);
   TRY(earlier);
-  Json all = Json::array();
+  Json& all = report() = Json::array();
   for (const auto& [shard, nodes] : status->nodes_of) {
     const config::Node& node = config.nodes.at(choose_node(shard, nodes, *earlier));
     for (const config::Volume& volume : config.shards.at(shard).volumes) {
@@ -161,7 +154,7 @@ Status list_exports(Session& session, SiteSnapshots& site, const SnapshotOptions
       const std::string name =
           *earlier ? history::changes_export_name(status->about, (*earlier)->about, volume.name)
                    : history::snapshot_export_name(status->about, volume.name);
-      if (!options.json) fmt::print("{} {}\n", volume.name, uri_of(node, name));
+      if (!speaks_json()) fmt::print("{} {}\n", volume.name, uri_of(node, name));
       all.push_back({{"export", name},
                      {"uri", uri_of(node, name)},
                      {"volume", volume.name},
@@ -172,7 +165,6 @@ Status list_exports(Session& session, SiteSnapshots& site, const SnapshotOptions
                      {"host", node.address.host}});
     }
   }
-  if (options.json) print(all);
   return whole;
 }
 
@@ -183,14 +175,11 @@ Status remove(Session& session, SiteSnapshots& site, const SnapshotOptions& opti
   for (const std::string& problem : before->problems) {
     fmt::print(stderr, "{}. It may keep its part until a later `snapshot delete`.\n", problem);
   }
-  if (options.json) {
-    print({{"name", options.name},
-           {"only_changes", options.keeps_changes},
-           {"problems", before->problems}});
-  } else {
-    fmt::print("Snapshot {} is deleted{}.\n", options.name,
-               options.keeps_changes ? ", but for the list of what has changed since" : "");
-  }
+  report() = {{"name", options.name},
+              {"only_changes", options.keeps_changes},
+              {"problems", before->problems}};
+  fmt::print("Snapshot {} is deleted{}.\n", options.name,
+             options.keeps_changes ? ", but for the list of what has changed since" : "");
   return {};
 }
 
@@ -210,7 +199,6 @@ void add_snapshot_commands(CLI::App& app) {
     };
     CLI::App& command = add_site_command(group, name, description, run);
     if (act != list) command.add_option("name", options->name, "The snapshot's name")->required();
-    command.add_flag("--json", options->json, "Answer in JSON");
     return command;
   };
   auto add_databases = [&](CLI::App& command) {

@@ -16,7 +16,6 @@ constexpr Nanos kOtherSiteInterval = 2s;
 constexpr Nanos kOtherSiteLead = 1500ms;  // It is asked this long before a sample, at most.
 
 struct StatusOptions {
-  bool json = false;
   bool details = false;
   bool all = false;
   bool watch = false;
@@ -48,7 +47,7 @@ class StatusRun {
         observer_(session.env(), session.config(), session.site(), kReadersGrace) {}
 
   admin::Health once() {
-    const bool is_text = !options_.json && !options_.check;
+    const bool is_text = !speaks_json() && !options_.check;
     ask_here();
     if (is_text) print_now(answer_as_text(outlook(), options_.all));
     if (asks_there_) ask_there();
@@ -61,9 +60,11 @@ class StatusRun {
 
     const admin::Outlook now = outlook();
     const admin::Verdict verdict = judge(now, max_lag_);
-    print_now(options_.json ? status_as_json(now, verdict, options_.details)
-              : is_text     ? prospects_as_text(now, options_.all)
-                            : verdict_as_text(now, verdict));
+    if (speaks_json()) {
+      report() = status_as_json(now, verdict, options_.details);
+    } else {
+      print_now(is_text ? prospects_as_text(now, options_.all) : verdict_as_text(now, verdict));
+    }
     return verdict.health;
   }
 
@@ -95,10 +96,12 @@ Status watch(Session& session, const StatusOptions& options, Nanos max_lag, Nano
     const bool asks_there = options.asks_there(session.config());
     admin::Outlook now = assess(session.config(), session.site(), observer.observation());
     if (asks_there && !now.there && now.exposures.empty()) now.survives_one_loss.reset();
-    print_now(options.json
-                  ? status_as_json(now, judge(now, max_lag), options.details)
-                  : (isatty(1) != 0 ? "\033[H\033[2J" : "\n") + answer_as_text(now, options.all) +
-                        prospects_as_text(now, options.all));
+    if (!speaks_json()) {
+      print_now((isatty(1) != 0 ? "\033[H\033[2J" : "\n") + answer_as_text(now, options.all) +
+                prospects_as_text(now, options.all));
+    } else if (!print_document(status_as_json(now, judge(now, max_lag), options.details))) {
+      break;
+    }
     // At uneven times, so that the samples do not keep step with the cuts.
     const Nanos pause = interval * 3 / 4 + Nanos(env.loop.random() % (interval.count() / 2));
     const Nanos lead = std::min(pause, kOtherSiteLead);
@@ -129,12 +132,14 @@ Result<admin::Health> show_status(const Invocation& invocation, const StatusOpti
 
 Status run_status(const Invocation& invocation, const StatusOptions& options) {
   const auto health = show_status(invocation, options);
-  if (!options.check) {
-    TRY(health);
-    return {};
+  if (options.check) {
+    using enum Outcome;
+    static constexpr std::array kByHealth{kDone, kWarning, kCritical, kUnknown};
+    set_outcome(kByHealth.at(std::to_underlying(health.value_or(admin::Health::kUnknown))));
   }
-  if (!health) fmt::print(options.json ? stderr : stdout, "UNKNOWN: {}\n", health.error().message);
-  throw CLI::RuntimeError(std::to_underlying(health.value_or(admin::Health::kUnknown)));
+  if (!options.check || speaks_json()) TRY(health);
+  if (!health) fmt::print("UNKNOWN: {}\n", health.error().message);
+  return {};
 }
 
 }  // namespace
@@ -144,7 +149,7 @@ void add_status_command(CLI::App& app) {
   CLI::App& command = add_site_command(
       app, "status", "Say whether a failover is possible, and what it would lose",
       [options](const Invocation& invocation) { return run_status(invocation, *options); });
-  auto* json = command.add_flag("--json", options->json, "One JSON object on a line");
+  auto* json = command.get_option("--json");
   command.add_flag("--details", options->details, "Add each node's own answer")->needs(json);
   command.add_flag("--all", options->all, "Every problem and database, not one screen of them");
   command.add_flag("--local", options->local, "Ask only this site, and only once");

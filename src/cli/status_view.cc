@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <nlohmann/json.hpp>
 #include <ranges>
 
 #include "admin/block_health.h"
@@ -15,8 +14,6 @@
 
 namespace tidemark::cli {
 namespace {
-
-using Json = nlohmann::ordered_json;
 
 constexpr std::size_t kScreenColumns = 80;
 constexpr std::size_t kListRows = 7;  // For problems, and then for exposures.
@@ -111,13 +108,6 @@ Json json_of(const admin::proto::NodeStatus& answer) {
   std::ignore = google::protobuf::util::MessageToJsonString(answer, &text, options);
   return Json::parse(text, nullptr, false);
 }
-
-template <typename T>
-Json or_null(const std::optional<T>& value) {
-  return value ? Json(*value) : Json();
-}
-Json or_null(const std::optional<Nanos>& time) { return time ? Json(to_seconds(*time)) : Json(); }
-Json or_null(const std::string& name) { return name.empty() ? Json() : Json(name); }
 
 Json local_copies_of(const admin::SiteStatus& status) {
   Json copies = Json::object();
@@ -233,8 +223,7 @@ std::string verdict_as_text(const admin::Outlook& outlook, const admin::Verdict&
   return fmt::format("{} | lag={}\n", text, lag ? fmt::format("{:.6f}s", to_seconds(*lag)) : "U");
 }
 
-std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& verdict,
-                           bool details) {
+Json status_as_json(const admin::Outlook& outlook, const admin::Verdict& verdict, bool details) {
   const admin::SiteStatus& status = outlook.here;
   const admin::Answers& answers = *outlook.seen.here.answers;
   const admin::Progress& progress = outlook.progress;
@@ -267,6 +256,7 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
        {"problem_codes", codes},
        {"unprotected_volumes", status.coverage.unprotected_volumes},
        {"unconfirmed_volumes", status.coverage.unconfirmed_volumes},
+       {"pending_volumes", status.coverage.pending_volumes},
        {"unserved_databases", outlook.unserved_databases},
        {"drill", status.fitness.has_drill},
        {"certificate_seconds_left", or_null(status.fitness.certificate_time_left.transform(
@@ -298,7 +288,7 @@ std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& 
     json["nodes"] = Json::object();
     for (const auto& [node, answer] : answers.nodes) json["nodes"][node] = json_of(answer);
   }
-  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
+  return json;
 }
 
 }  // namespace tidemark::cli

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "admin/outlook.h"
+#include "cli/output.h"
 
 namespace tidemark::cli {
 
@@ -16,7 +17,6 @@ std::string prospects_as_text(const admin::Outlook& outlook, bool shows_all);
 std::string verdict_as_text(const admin::Outlook& outlook, const admin::Verdict& verdict);
 
 // One line. With `details`, also every node's own answer.
-std::string status_as_json(const admin::Outlook& outlook, const admin::Verdict& verdict,
-                           bool details);
+Json status_as_json(const admin::Outlook& outlook, const admin::Verdict& verdict, bool details);
 
 }  // namespace tidemark::cli

@@ -1,5 +1,6 @@
 #include "admin/switchover.h"
 #include "cli/command.h"
+#include "cli/output.h"
 #include "map/release.h"
 
 namespace tidemark::cli {
@@ -24,9 +25,12 @@ Status switch_over(const Invocation& invocation, bool cancel, bool yes) {
     if (!yes) switchover->spare_clients();
     cancel ? switchover->cancel(yes) : switchover->run();
   }));
+  const std::string& other = session.config().other_site(invocation.site);
+  report() = {{"source", cancel ? other : invocation.site},
+              {"standby", cancel ? invocation.site : other}};
   if (cancel) return {};
   fmt::print("Site {} is the source and {} its standby. No acknowledged write was lost.\n",
-             invocation.site, session.config().other_site(invocation.site));
+             invocation.site, other);
   return {};
 }
 

@@ -1,9 +1,8 @@
 #include <fmt/ranges.h>
 
-#include <CLI/Error.hpp>
-
 #include "cli/command.h"
 #include "cli/long_run.h"
+#include "cli/output.h"
 #include "history/verification.h"
 
 namespace tidemark::cli {
@@ -12,7 +11,6 @@ namespace {
 using history::Doubt;
 
 constexpr std::uint64_t kMostLines = 1000;
-constexpr int kSitesDiffer = 2;
 
 struct VerifyOptions {
   std::string rate = "none";
@@ -41,7 +39,13 @@ std::string verdict_on(const history::Finding& finding) {
                      finding.source, copies);
 }
 
+std::string_view side_in_doubt(Doubt doubt) {
+  if (doubt == Doubt::kEither) return "either";
+  return doubt == Doubt::kStandby ? "standby" : "source";
+}
+
 struct Tally {
+  Json differences = Json::array();
   std::uint64_t ranges = 0;
   std::uint64_t bytes = 0;
   std::uint64_t repaired_bytes = 0;
@@ -53,6 +57,12 @@ struct Tally {
     doubts_source |= finding.doubt == Doubt::kSource || finding.doubt == Doubt::kEither;
     if (++ranges == kMostLines + 1) fmt::print("Further ranges are only counted.\n");
     if (ranges > kMostLines) return;
+    differences.push_back({{"volume", finding.volume},
+                           {"offset", finding.offset},
+                           {"length", finding.length},
+                           {"in_doubt", side_in_doubt(finding.doubt)},
+                           {"copies", finding.copies},
+                           {"repaired", finding.is_repaired}});
     fmt::print("{} differs at {}+{}: {}{}\n", finding.volume, finding.offset, finding.length,
                verdict_on(finding), finding.is_repaired ? "; repaired" : "");
     std::fflush(stdout);
@@ -114,6 +124,13 @@ Status verify(const Invocation& invocation, const VerifyOptions& options) {
                              [&](const history::Finding& finding) { tally.add(finding); }, done});
   });
 
+  report() = {{"cuts", outcome.cuts},
+              {"read_bytes", verification->progress().read_bytes},
+              {"differing_ranges", tally.ranges},
+              {"differing_bytes", tally.bytes},
+              {"repaired_bytes", tally.repaired_bytes},
+              {"differences", tally.differences},
+              {"not_compared", outcome.problems}};
   if (!outcome.cuts.empty() && options.quick) {
     fmt::print("Compared the stored checksums at cut {}.\n", fmt::join(outcome.cuts, ", then "));
   } else if (!outcome.cuts.empty()) {
@@ -127,7 +144,10 @@ Status verify(const Invocation& invocation, const VerifyOptions& options) {
   }
   for (const std::string& problem : outcome.problems) fmt::print("Not compared: {}\n", problem);
   if (tally.ranges != 0) say_what_is_left(tally, options);
-  if (tally.repaired_bytes < tally.bytes) throw CLI::RuntimeError(kSitesDiffer);
+  if (tally.repaired_bytes < tally.bytes) {
+    set_outcome(Outcome::kDiffers);
+    return {};
+  }
   if (!outcome.problems.empty()) return fail("not everything was compared");
   if (options.volumes.empty()) {
     for (const auto& [site, unused] : session.config().sites)
