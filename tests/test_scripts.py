@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 from pathlib import Path
 from typing import Any
@@ -10,6 +11,7 @@ import nbd
 
 from harness import BIN, Lab, run, wait_until
 from harness.programs import words
+from manual import DOCS, ROOT, sections
 from test_verify import SPOT, flip
 
 EXIT_CODES = {"done": 0, "failed": 1, "needs-yes": 1, "differs": 2, "bad-usage": 3,
@@ -29,7 +31,7 @@ def report(outcome: str, *arguments: object, **options: object) -> Any:
 
 
 def ask(lab: Lab, site: str, line: str, outcome: str = "done", **options: object) -> Any:
-    return report(outcome, *line.split(), site=site, **{"config": lab.config, **options})
+    return report(outcome, *line.split(), site=site, config=lab.config, **options)
 
 
 def wait_for_code(lab: Lab, site: str, code: str) -> None:
@@ -40,6 +42,14 @@ def commands(*above: str) -> list[tuple[str, ...]]:
     _, _, listed = run(BIN / "tidemark", *above, "--help").stdout.partition("Subcommands:\n")
     names = [line.split()[0] for line in listed.split("\n\n")[0].splitlines() if line[2:3].strip()]
     return [leaf for name in names for leaf in commands(*above, name)] or [above]
+
+
+def test_each_problem_code_has_a_name_and_a_section_of_the_runbook() -> None:
+    (table,) = ROOT.glob("src/**/admin/problem.cc")
+    names = dict(re.findall(r'\{(k\w+), "(.*?)"\}', table.read_text()))
+    codes = re.findall(r"^  (k\w+),", table.with_name("problem_code.h").read_text(), re.M)
+    assert names["kDiskFull"] == "disk-full" and names.keys() == set(codes)
+    assert set(names.values()) - sections(DOCS / "runbook.md").keys() == set()
 
 
 def test_a_wrong_command_line_is_refused_in_json() -> None:

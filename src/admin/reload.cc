@@ -40,8 +40,12 @@ std::set<std::string> starting_shards(const Answers& answers, bool only_if_held_
 
 class Reload {
  public:
-  Reload(Desk& desk, const config::Document& file, const ReloadOptions& options)
-      : desk_(desk), file_(file), config_(desk.config()), options_(options), lines_(desk.env()) {}
+  Reload(Desk& desk, const config::Document& file, ReloadOptions options)
+      : desk_(desk),
+        file_(file),
+        config_(desk.config()),
+        options_(std::move(options)),
+        lines_(desk.env()) {}
 
   Status run(const std::function<env::Etcd&(const std::string&)>& etcd_of) {
     TRY(unchanged(find_source()));
@@ -412,7 +416,7 @@ class Reload {
   Desk& desk_;
   const config::Document& file_;
   const config::Config& config_;
-  const ReloadOptions& options_;
+  ReloadOptions options_;
   group::Lines lines_;
   group::Lines rehearsal_lines_{desk_.env()};  // They stay open, which shows that this still runs.
   std::uint64_t epoch_ = 0;
