@@ -33,6 +33,8 @@ def test_failover_and_the_runbook(lab: Lab) -> None:
     assert "drill-" in follow(lab, "drills.md#rehearse-a-failover")
     follow(lab, "drills.md#compare-the-sites")
     follow(lab, "sizing.md#the-link")
+    follow(lab, "scripting.md#exit-codes")
+    assert "db001.log nbd" in follow(lab, "snapshots.md#snapshots")
     assert "takes writes" in follow(lab, "failover.md#the-source-was-down")
     lab.stop("east-1")
     assert "east-1" in follow(lab, "runbook.md#runbook")
