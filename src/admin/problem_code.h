@@ -48,6 +48,10 @@ enum class Code {
   kNoStandby,
   kNotServed,
   kAtRisk,
+  kWitnessDown,
+  kWitnessUnsure,
+  kNoLease,
+  kFailoverManual,
 };
 
 }  // namespace tidemark::admin

@@ -17,6 +17,8 @@ struct ReloadOptions {
   bool may_remove = false;
   bool is_dry_run = false;
   std::function<void(const ReloadPlan&)> on_plan;
+  // Unset failover.promote_after though neither the witness nor the standby can be told.
+  bool without_witness = false;
 };
 
 // The desk has the file's config. `etcd_of` gives a site's etcd.

@@ -30,7 +30,10 @@ site::Verdict EpochGate::judge(const wire::SiteRecord& known, const wire::SiteRe
     return kAllowed;
   }
   const Status warranted = wire::check_warrant(env_.network, epoch);
-  if (warranted) return kAllowed;
+  if (warranted ||
+      wire::check_consents(env_.network, epoch, config_.nodes_of(epoch.source_site()))) {
+    return kAllowed;
+  }
   if (!doubt_ || !wire::has_same_terms(doubt_->record.epoch(), epoch)) {
     env_.log.warn("has heard of epoch {}, but {}: asking the other nodes", epoch.number(),
                   warranted.error().message);

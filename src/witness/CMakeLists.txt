@@ -1,0 +1,1 @@
+tidemark_subsystem(USES tm_config tm_wire TESTS_USE tm_simulator)

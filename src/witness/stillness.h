@@ -1,0 +1,30 @@
+// For how long a number that is read again and again has stood still. No I/O.
+#pragma once
+
+#include "witness/tenure.h"
+
+namespace tidemark::witness {
+
+class Stillness {
+ public:
+  void note(std::uint64_t number, Nanos now) {
+    const bool has_moved = read_at_ && number != number_;
+    if (has_moved) moved_at_ = now;
+    // Unwatched, it may have moved and been put back.
+    since_ = has_moved ? now : since(now);
+    number_ = number;
+    read_at_ = now;
+  }
+
+  // It has surely not moved after this time.
+  Nanos since(Nanos now) const { return read_at_ && now - *read_at_ <= kLease ? since_ : now; }
+  Nanos moved_at() const { return moved_at_; }  // When it was last seen to.
+
+ private:
+  std::uint64_t number_ = 0;
+  std::optional<Nanos> read_at_;
+  Nanos since_{};
+  Nanos moved_at_ = Nanos::min();
+};
+
+}  // namespace tidemark::witness
