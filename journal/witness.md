@@ -45,8 +45,7 @@ Asking the standby, by way of the witness, at each start would be proof against 
 not start while the standby is dead, which is half of the point. Instead there are three guards: the mark that each site remembers, the founder's signature,
 and a wait in which a promoted site can mend the witness. The source never founds it, since a cut-off source would vouch for itself.
 
-Time in which the standby could not read the witness counts as time in which the source may have renewed. So a long outage of the witness that
-overlaps the disaster leaves the decision to a person.
+Time in which the standby could not read the witness does not count towards `promote_after`, since a live source may not have reached it either.
 
 ## Turning it on and off
 
@@ -60,11 +59,16 @@ For the way back, each node could have taken its own name out, but would have ha
 - A reply that a cut holds left without a second look at the lease, so a process paused in those 2 ms would have answered after a promotion. Found by reading.
 - A refusal counted as abandoned 20 s after the key's last write. Withdrawing an announcement is a write, so an interrupted `promote` stopped the source
   for over 30 s. The time now runs from the last refusal.
+- Such unwatched time first counted as time in which the source may have renewed. One gap of 4 s then put the lag over its bound for good.
+  The lag is now judged from when the counter's present value was first seen.
+- A reload added a second standby node while the only one promoted itself. It decided with one consent, and then refused its own epoch for lack of two.
+  A try now begins again when the site's nodes change, and a node always honours its own consent.
 
 ## What is left
 
 - A machine that is frozen with all its clocks wakes with the rest of its lease, as in [the read lease](lease.md).
 - A witness cannot know of a promotion that skipped it, or that a restore to just before it has erased, until the promoted site reaches it.
-- After a failover the witness is the only grantor until the old site runs again.
+- After a failover the witness is the only grantor until the old site runs again. If it is emptied then, nobody can found it.
+- An old source whose config lacks a signer is not fenced through the witness. It has no lease all the same.
 
 `src/node/tests/witness_test.cc` and `self_promotion_test.cc` have the scenarios, and `tests/test_witness.py` those on real processes.

@@ -309,6 +309,7 @@ void Promotion::enter_unless_deposed(const wire::Epoch& epoch) {
 Status Promotion::check_begun(const wire::Epoch& epoch, const Answers& answers) const {
   const Status warranted = wire::check_warrant(env_.network, epoch);
   if (warranted || epoch.number() == 1 || options_.takes_one_nodes_word) return {};
+  if (wire::check_consents(env_.network, epoch, config_.nodes_of(options_.site))) return {};
   const auto witnesses = std::ranges::count_if(answers.nodes, [&](const auto& entry) {
     return wire::has_same_terms(entry.second.record().epoch(), epoch);
   });

@@ -36,6 +36,13 @@ SelfPromotion::SelfPromotion(env::Env env, const config::Config& config, std::st
   timer_->set(kInterval);
 }
 
+void SelfPromotion::follow_config() {
+  const std::string& site = config_.nodes.at(node_).site;
+  if (!promotion_ || config_of_try_.nodes_of(site) == config_.nodes_of(site)) return;
+  promotion_.reset();
+  timer_->set(kInterval);
+}
+
 void SelfPromotion::look() {
   const std::optional<witness::Silence> silence = grounds_();
   if (!silence) {

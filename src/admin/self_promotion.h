@@ -16,6 +16,8 @@ class SelfPromotion {
   SelfPromotion(env::Env env, const config::Config& config, std::string node,
                 std::function<std::optional<witness::Silence>()> grounds);
 
+  // Begins again if the site's nodes have changed, since they decide whose consent counts.
+  void follow_config();
   const std::string& bar() const { return bar_; }  // Why the last try in this silence failed.
 
  private:

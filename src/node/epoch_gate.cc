@@ -30,7 +30,8 @@ site::Verdict EpochGate::judge(const wire::SiteRecord& known, const wire::SiteRe
     return kAllowed;
   }
   const Status warranted = wire::check_warrant(env_.network, epoch);
-  if (warranted ||
+  // Its own consent stands, though a reload may have changed the site's nodes since.
+  if (warranted || wire::check_consents(env_.network, epoch, {node_}) ||
       wire::check_consents(env_.network, epoch, config_.nodes_of(epoch.source_site()))) {
     return kAllowed;
   }

@@ -18,6 +18,7 @@ void ThirdPlace::follow(source::SourceSite* source) {
     grantor_.reset();
     self_promotion_.reset();
   }
+  if (self_promotion_) self_promotion_->follow_config();
   if (source != nullptr) {
     source->lease().set_needed(witness::needs_lease(config_, events_.config_epoch(), epoch()));
   }
@@ -89,9 +90,9 @@ std::string ThirdPlace::bar() const {
 bool ThirdPlace::allows(const env::Peer& peer, const admin::proto::Request& order) const {
   if (!config_.nodes.contains(peer.name) || order.is_without_etcd()) return false;
   if (order.has_enter()) {
-    return wire::check_consents(env_.network, order.enter(),
-                                config_.nodes_of(order.enter().source_site()))
-        .has_value();
+    const wire::Epoch& next = order.enter();
+    return wire::check_consents(env_.network, next, config_.nodes_of(next.source_site())) ||
+           wire::check_consents(env_.network, next, {self_.name});
   }
   if (!config_.failover.promote_after || !sentinel_ ||
       config_.nodes.at(peer.name).site != self_.site || sentinel_->has_seen_life()) {

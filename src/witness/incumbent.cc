@@ -31,6 +31,8 @@ void Incumbent::ask() {
 Tenure Incumbent::edit(Tenure tenure, const Renewal::Request& request) {
   const Nanos now = env_.clock.boot();
   probation_.note(tenure, request.asked_at, now);
+  // The reload may not have reached the witness.
+  if (!lease_.is_needed() && std::ranges::count(tenure.bound(), node_) > 0) tenure.clear_bound();
   if (!doubt_of(tenure, epoch_).empty()) return renewal_.outlast(std::move(tenure), now);
   if (lease_.is_held() || is_newly_promoted()) probation_.waive();
   return may_believe() ? renewal_.renew(std::move(tenure), request) : tenure;

@@ -83,7 +83,8 @@ std::optional<Silence> Sentinel::source_silence() const {
   const Nanos now = env_.clock.boot();
   const Nanos since = std::max(witness_renewals_.since(now), own_renewals_.since(now));
   if (now - std::max(since, commits_.since(now)) < patience()) return std::nullopt;
-  return Silence{since, at_witness_.renewals(), at_standby_.renewals()};
+  return Silence{std::max(witness_renewals_.first_seen_at(), own_renewals_.first_seen_at()),
+                 at_witness_.renewals(), at_standby_.renewals()};
 }
 
 std::string Sentinel::doubt() const {

@@ -111,6 +111,29 @@ TEST(SelfPromotion, TheWaitItselfDoesNotCountAsLag) {
   EXPECT_TRUE(group.answers("west", 11s));
 }
 
+TEST(SelfPromotion, AnOutageOfTheWitnessDuringTheWaitOnlyPutsItOff) {
+  WitnessedGroup group(1min);
+  ASSERT_OK(group.start_and_settle());
+  group.cut_power("east");
+  group.world.run_for(40s);
+  group.witness().faults().down = true;
+  group.world.run_for(10s);
+  group.heal_witness();
+  EXPECT_FALSE(group.answers("west", 59s));
+  EXPECT_TRUE(group.answers("west", 11s));
+}
+
+TEST(SelfPromotion, ItOutlastsAReloadThatAddsAStandbyNode) {
+  WitnessedGroup group(kAfter, {.east_nodes = 1, .west_nodes = 1, .shards = 1});
+  ASSERT_OK(group.start_and_settle());
+  group.cut_power("east");
+  group.world.run_for(kAfter + 2s);
+  simulator::add_node(group.file, "west", "west-1");
+  group.start("west-1");
+  ASSERT_OK(group.spread_from("west-0"));
+  EXPECT_TRUE(group.answers("west"));
+}
+
 TEST(SelfPromotion, ItWaitsUntilEverySourceNodeHasTakenTheSetting) {
   WitnessedGroup group;
   ASSERT_OK(group.start_and_settle());
