@@ -523,3 +523,28 @@ By two other models that wrote neither product nor check, on the fresh seed 4422
 That copy made four runs, three at once on four cores, and raised three alarms. Its D19 was its own fault: it looked for later writes in the record of a load that had ended.
 In `handover-stale`, before any fault, and in `handover-lost`, the group did not settle in 60 s (D11; seed 442278000). The lag was 1.2 s, and status called both standby nodes starved.
 The cores were 88 to 99% busy, and over 50 threads waited for them. On cores that were 38 to 75% busy, both settled and passed on that seed, with the usual check. That fits starvation, and does not prove it.
+
+## With the witness, moves to any node and the mended rollback
+
+By a model that wrote none of the product, on tmpfs and a shared machine, two labs on four cores, with full volumes of 4 to 8 MiB and fresh seeds.
+**The new features were checked in their authors' builds, before their last changes.** Each scenario ran once.
+
+The check is stricter in two ways. After `serving` beside a dead owner, each of its volumes must take a write that was sent within 1 s; a planted claim that is 2 s early is found.
+And a connection that got `ESHUTDOWN` must stay refused. Where the build has them, four commands in ten run with `--json`, and every problem's code must be in the runbook.
+
+| Build | Runs | Result |
+|---|---|---|
+| fbefb49: handovers, moves, power cuts, snapshots, a rollback, a failback | 8 | All passed. `serving` was never early. |
+| The witness | 7 | The sites never both answered, and every image was a prefix. Without leases they do, and the check saw that. All 7 raised one alarm: the runbook did not have the new codes yet. |
+| `move --to` and `--copies`, also amid faults, with an old holder's return, and with two hosts lost in turn | 7 | 6 passed, and no answered write was lost. In one, **two moves deleted a shard's only snapshots**, at a site that had been the standby. Neither the command nor `status` said so. |
+| Rollbacks, struck midway | 2 | Both passed. Their snapshots could not be deleted, and half of one could not be attached. |
+
+| With `promote_after` at 5 s | |
+|---|---|
+| A dead, frozen or cut-off site, and the rolling disaster: writes at the other site, five times | 4.6 to 5.2 s after that time |
+| The witness, the link or the standby is lost alone, eight times | No error. The longest request took 0.17 s. |
+| Without that key: `promote`, which reaches only the standby and the witness | The old source answered nothing after the new one's first write. |
+
+Eleven moves to a third node paused writes for 1.2 to 3.2 s. Other databases waited up to 142 ms, in six of them for over 100 ms.
+
+Not checked: an owner that is lost while a third node is filled, racks, a witness on an old disk, `--without-witness`, frozen clocks, TCP and kernel clients, real engines, and the 1 and 2 ms.
