@@ -3,7 +3,9 @@
 
 #include <atomic>
 #include <csignal>
+#include <fstream>
 #include <future>
+#include <nlohmann/json.hpp>
 #include <random>
 
 #include "lab/chaos_round.h"
@@ -19,6 +21,7 @@ struct Request {
   unsigned jobs = 1;
   Nanos patience = 60s;
   bool dry_run = false;
+  std::string tally_file;  // Of a round that another process has started.
 };
 
 struct Tally {
@@ -58,26 +61,27 @@ void play_seed(std::uint64_t seed, Nanos patience, Tally& tally) {
 // Each round has a process of its own, so that one that crashes does not end the others.
 Status play_apart(std::uint64_t seed, Nanos patience, const Path& dir, Tally& tally) {
   const Path log = dir / fmt::format("{}.log", seed);
+  const Path tally_file = dir / fmt::format("{}.json", seed);
   const auto round =
       Process::start({{sibling_program("tidemark-lab"), "chaos", fmt::format("--seed={}", seed),
-                       fmt::format("--patience={}ms", patience / 1ms)}},
+                       fmt::format("--patience={}ms", patience / 1ms), "--tally-file", tally_file}},
                      log, dir / fmt::format("{}.pid", seed));
   TRY(round);
   while (!round->wait_for_exit(100ms)) {
     if (is_interrupted()) round->signal(SIGTERM);
   }
   round->reap();
-  const std::string story = read_file(log);
-  const std::size_t sum = story.rfind("Failovers passed: ");
+  const auto its = nlohmann::json::parse(read_file(tally_file), nullptr, false);
   const std::lock_guard lock(tally.mutex);
-  fmt::print("{}", story.substr(0, sum));
+  fmt::print("{}", read_file(log));
   std::fflush(stdout);
-  if (!story.contains("Failed: 0.")) {  // A round that was only interrupted exits with 1 too.
+  if (!its.is_object() || its.at("failed") != 0) {
     tally.failed.push_back(seed);
     return {};
   }
-  if (story.contains("Failbacks: 1.")) ++tally.failbacks;
-  ++(story.contains("Failovers passed: 1.") ? tally.failovers : tally.without_image);
+  tally.failovers += its.value("failovers", 0U);
+  tally.failbacks += its.value("failbacks", 0U);
+  tally.without_image += its.value("without_image", 0U);
   return {};
 }
 
@@ -110,6 +114,13 @@ Status chaos(const Request& request) {
     TRY(in_scratch_folder("chaos",
                           [&](const Path& dir) { return play_many(request, dir, tally); }));
   }
+  if (!request.tally_file.empty()) {
+    std::ofstream(request.tally_file) << nlohmann::json{{"failovers", tally.failovers},
+                                                        {"failbacks", tally.failbacks},
+                                                        {"without_image", tally.without_image},
+                                                        {"failed", tally.failed.size()}};
+    return {};
+  }
   say("Failovers passed: {}. Failbacks: {}. Rightly refused: {}. Failed: {}.", tally.failovers,
       tally.failbacks, tally.without_image, tally.failed.size());
   if (!tally.failed.empty()) return fail("these seeds failed: {}", fmt::join(tally.failed, " "));
@@ -133,6 +144,7 @@ void add_chaos_command(CLI::App& app) {
       ->check(CLI::Range(1, 64))
       ->capture_default_str();
   add_duration_option(*command, "--patience", request->patience, "How long a recovery may take");
+  command->add_option("--tally-file", request->tally_file)->group("");
   command->add_flag("--dry-run", request->dry_run, "Only print what each round would do");
 }
 

@@ -54,6 +54,20 @@ Result<std::string> Examiner::order(const std::vector<std::string>& verb, Site s
   return said;
 }
 
+Result<nlohmann::json> Examiner::report_of(std::vector<std::string> verb, Site site) const {
+  verb.emplace_back("--json");
+  note(fmt::format("tidemark {} --site {}", fmt::join(verb, " "), name_of(site)));
+  Command command = command_for(verb, site);
+  command.may_fail = true;
+  const auto said = run(command, {}, patience_ + 30s);
+  note(said ? *said : said.error().message);
+  TRY(said);
+  auto report = nlohmann::json::parse(*said, nullptr, false);
+  const std::string outcome = report.is_object() ? report.value("outcome", "") : "";
+  if (outcome == "done" || outcome == "needs-yes") return report;
+  return fail("`tidemark {}` failed: {}", fmt::join(verb, " "), *said);
+}
+
 bool Examiner::interrupt(const std::vector<std::string>& verb, Site site, Nanos time) const {
   const Nanos deadline = workload::boot_time() + time;
   const auto said = run(command_for(verb, site), {}, time);
@@ -162,13 +176,13 @@ Status Examiner::wait_until_caught_up(Site standby) const {
   return wait_until_serving(other(standby));
 }
 
-// A site that has no image names no volume, and only the problems name one that is newer than the
-// committed cut.
+// A site that has no image names no volume, and one that is newer than the committed cut is
+// pending.
 Status Examiner::wait_until_protected(Site standby) const {
   const Nanos now = workload::boot_time();
   TRY(wait_for(standby, "protecting every volume", [&](const auto& status) {
     return has_passed(status, now) && status.at("unprotected_volumes").empty() &&
-           !status.at("problems").dump().contains("is not protected");
+           status.at("pending_volumes").empty();
   }));
   return wait_until_serving(other(standby));
 }

@@ -24,6 +24,8 @@ class Examiner {
   void note(const std::string& line) const;  // Thread-safe.
   // Runs `tidemark VERB` on a site, and gives what it printed.
   Result<std::string> order(const std::vector<std::string>& verb, Site site) const;
+  // The same with --json. A plan that needs --yes is no failure.
+  Result<nlohmann::json> report_of(std::vector<std::string> verb, Site site) const;
   // Kills it after `time`. Gives whether it was still running.
   bool interrupt(const std::vector<std::string>& verb, Site site, Nanos time) const;
 

@@ -41,7 +41,7 @@ class Mishap {
   Status detach() {
     return lose_under_load([&]() -> Status {
       examiner_.interrupt({"detach", "--yes"}, kEast, loss_.interrupted_after);
-      const auto said = examiner_.order({"detach", "--yes"}, kEast);
+      const auto said = examiner_.report_of({"detach", "--yes"}, kEast);
       TRY(said);
       const Nanos now = workload::boot_time();
       TRY(examiner_.wait_for(kWest, "going on without " + host_[0].name,
@@ -49,7 +49,7 @@ class Mishap {
       const auto status = lab_.status(kWest);
       TRY(status);
       const bool is_detached = !status->at("unprotected_volumes").empty();
-      if (!is_detached && said->contains("The group goes on without")) {
+      if (!is_detached && !said->at("shards").empty()) {
         return fail("after a detach the west claims every volume: {}", status->dump());
       }
       ending_ = is_detached ? "was detached" : "had a stand-in";
@@ -70,9 +70,10 @@ class Mishap {
       TRY(lab_.snapshot(host_));
       TRY(replace_disk());
       examiner_.interrupt({"restore"}, kEast, loss_.interrupted_after);
-      const auto said = examiner_.order({"restore"}, kEast);
-      would_lose = !said && said.error().message.contains("add --yes to restore");
-      if (!would_lose) return said ? Status() : std::unexpected(said.error());
+      const auto said = examiner_.report_of({"restore"}, kEast);
+      TRY(said);
+      would_lose = said->at("outcome") == "needs-yes";
+      if (!would_lose) return {};
       TRY(lab_.roll_back(host_));
       return lab_.start(host_);
     }));

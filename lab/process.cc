@@ -149,7 +149,7 @@ Result<std::string> run(const Command& command, std::string_view input, Nanos li
   const Process process(*pid);
   const bool ended = process.wait_for_exit(limit);
   if (!ended) process.signal(SIGKILL);
-  if (process.reap() == 0) return read_file(workload::path_of(out));
+  if (process.reap() == 0 || (ended && command.may_fail)) return read_file(workload::path_of(out));
   return fail("`{}` {}:{}{}", fmt::join(command.argv, " "), ended ? "failed" : "took too long",
               last_lines(workload::path_of(out), 40), last_lines(workload::path_of(errors), 20));
 }

@@ -18,6 +18,7 @@ struct Command {
   std::vector<std::string> argv;
   Path network;  // A network namespace to enter. Empty: the caller's.
   std::optional<gid_t> group;
+  bool may_fail = false;  // run() then gives its output whatever it exits with.
 };
 
 // Refers to one process for good: a later process with the same pid is never mistaken for it.

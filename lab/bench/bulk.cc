@@ -255,7 +255,7 @@ class Bulk {
     TRY(lab_.wipe(members("east-0")));
     TRY(lab_.start(members("east-0")));
     TRY(examiner_.wait_for(kEast, "asking for a restore", [](const nlohmann::json& status) {
-      return status.at("problems").dump().contains("restore");
+      return status.at("problem_codes").get<std::set<std::string>>().contains("disk-lost");
     }));
     TRY(whole_row("restore", filling_of("east-0"),
                   [&] { return order({"restore", "--yes"}, kEast); }));

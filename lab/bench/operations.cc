@@ -146,12 +146,13 @@ class Operations {
     std::ofstream(folder / "trust-volume-db000.log").close();
     TRY(lab_.start({node}));
     TRY(examiner_.wait_until_protected(standby()));
-    const Verb verb{"verify", "--repair", "--yes"};
+    const Verb verb{"verify", "--repair", "--yes", "--json"};
     return serving([&]() -> Status {
       interrupt({"verify", "--rate", "100kB/s"}, standby(), 3s);
       const auto said = timed("repair", verb, standby());
       TRY(said);
-      if (!said->contains("512 B differ, in 1 ranges; 512 B were repaired")) {
+      const auto report = nlohmann::json::parse(*said);
+      if (report.at("differing_ranges") != 1 || report.at("repaired_bytes") != 512) {
         return fail("one bit was flipped, and verify said:\n{}", *said);
       }
       TRY(timed("again", {"verify"}, standby()));
