@@ -1,5 +1,6 @@
 """The Debian package, installed in namespaces that vanish afterwards."""
 
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -73,6 +74,14 @@ def test_a_disk_that_was_mounted_beforehand_goes_to_the_service_user(package):
     """)
     owner, version = said.split()
     assert owner == "tidemark" and "-" not in version and not version.startswith("0.1.0")
+
+
+def test_it_ships_the_changelog_and_every_page_that_a_unit_names(package):
+    listed = run("dpkg-deb", "--contents", package).stdout
+    shipped = set(re.findall(r"/usr/share/doc/tidemark/(\S+)", listed))
+    units = "".join(path.read_text() for path in (ROOT / "packaging" / "systemd").iterdir())
+    pages = {str(path.relative_to(ROOT)) for path in (ROOT / "docs").rglob("*.md")}
+    assert {"CHANGELOG.md", *pages, *re.findall(r"doc/tidemark/(\S+)", units)} <= shipped
 
 
 def test_doctor_run_as_root_checks_what_the_service_user_may_do(package):
