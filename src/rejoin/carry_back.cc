@@ -433,10 +433,6 @@ Result<Losses> carry_back(env::Env env, const admin::Desk::Await& await,
                                     deposed.node_of_shard.at(name), volumes, meter);
     const auto reply = ask(await, part.line, {});
     TRY(reply);
-    if (reply->standing().phase() == restore::Standing::SERVING &&
-        !reply->standing().knows_carry()) {
-      return fail("{} runs an older version: upgrade it first", part.line.node());
-    }
     const auto disk = ask_about_disk(env, await, deposed.node_of_shard.at(name), name);
     TRY(disk);
     if (disk->end.lsn() < reply->standing().promoted_lsn()) {

@@ -100,8 +100,9 @@ Status Service::obey(Asker asker, const proto::Request& request) {
   if (request.has_begin()) return begin(asker, request.begin());
   if (request.has_abandon()) return abandon(asker, request.abandon());
   if (request.has_carry()) return carry(asker, request.carry());
-  if (asker.caller != command_ || !receiver_) return fail("no restore has begun here");
-  if (is_carrying_) return fail("the command is older than this node: upgrade it");
+  if (asker.caller != command_ || !receiver_ || is_carrying_) {
+    return fail("no restore has begun here");
+  }
   return finish(asker, request.finish());
 }
 
@@ -394,7 +395,6 @@ void Service::reply(Asker asker, const Status& outcome, proto::Reply message) {
     message.set_journal_end(std::to_underlying(events_.store().head()));
   if (serves) {
     Standing& standing = *message.mutable_standing();
-    standing.set_knows_carry(true);
     if (const auto free = env_.disk.free_bytes(folder_)) message.set_free_bytes(*free);
     for (const std::string& name : held_names()) {
       standing.add_half_restored(name);
