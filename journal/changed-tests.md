@@ -301,3 +301,14 @@ It covers `ba243c1..511c2c1`. Each change was read by someone who did not write 
 `test_a_promoted_site_does_not_finish_saving_for_the_history` failed. It healed the disk after the promotion, and demanded that the save was dropped all the same.
 Points now outlast a promotion, and end only if clients wait for them. So the disk stays slow during the writes, and `status` must name the loss. The load and the bound of 512 MiB
 are the same: three runs wrote 92 to 108 MiB. It fails if the points are never given up. A second reader accepted it.
+
+## Before release 0.2.0
+
+Read by a model that wrote none of these changes. It read the diffs, and ran none of these tests. No limit, load or seed changed.
+
+| Test | Change | As strict? |
+|---|---|---|
+| The simulated operator | It makes `trust-this-disk`, reloads when `status` asks, and stops an engine's newer volumes too. | With cause, and narrow. It vouches only where the product asks for that, a standby disk was harmed, no disk has an image and the shard began on its own disk. |
+| The simulator's reader of disks | It ends at the last frame, and finds no cut on a local copy. | It finds fewer cuts. That is stricter where a cut must be held, and excuses a `restore` only for what recovery drops too. |
+| `Oracle::expect_going_back` | Of several contents that fit an image with holes, it takes the promoted cut's. | Yes: exactly one must remain. |
+| `Oracle::expect_going_back_to` | A lost block in the last commit is read as a mark, not as a failure. | With cause: a mark where no fault struck is now reported. |
