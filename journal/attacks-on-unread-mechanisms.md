@@ -43,7 +43,8 @@ The first `restore --yes` succeeded, in both of two runs. In the second, which w
 | Far hosts | One sends 30 ms late for 36 s | The lag reached 0.8 s. |
 | The history's turns | Drills at the points that were listed after those three faults | Each was a prefix, and no later than its time. |
 | `attach --even-if-mixed` | A promoted node fails as a carry-back ends, 5 runs | Four databases were mixed, and each needed the option. The other eleven were all old or all new. |
-| A rejoin beside a dead promoted node | | It ended with no option, so **`rejoin --without-node` itself did not run**. |
+| A rejoin beside a dead promoted node | | It ended, and needed no option. |
+| `rejoin --without-node`, on 4bf61a6 | The newest image is promoted, and a node with a withheld database dies afterwards | **Refused, with the advice to use that very option**, 5 s after the death. The rejoin ended once the node was back. It was not traced, nor tried after a longer wait. |
 
 ## The tester's own mistakes
 

@@ -312,3 +312,6 @@ Read by a model that wrote none of these changes. It read the diffs, and ran non
 | The simulator's reader of disks | It ends at the last frame, and finds no cut on a local copy. | It finds fewer cuts. That is stricter where a cut must be held, and excuses a `restore` only for what recovery drops too. |
 | `Oracle::expect_going_back` | Of several contents that fit an image with holes, it takes the promoted cut's. | Yes: exactly one must remain. |
 | `Oracle::expect_going_back_to` | A lost block in the last commit is read as a mark, not as a failure. | With cause: a mark where no fault struck is now reported. |
+| `SiteStatus`, `Judge`, `SickMachine` | They follow problems' codes and fields. | Yes: the same cases, and the last two demand more. |
+| `test_config.py` | `reload --dry-run` must exit with 2. | Yes: that is the new behaviour, and the text is still checked. |
+| `test_runbook.py`, now `test_procedures.py` | It follows the new pages. | Every check of an outcome stays, and more procedures run. The step for a full disk is gone. |

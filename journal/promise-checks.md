@@ -545,6 +545,8 @@ And a connection that got `ESHUTDOWN` must stay refused. Where the build has the
 | The witness, the link or the standby is lost alone, eight times | No error. The longest request took 0.17 s. |
 | Without that key: `promote`, which reaches only the standby and the witness | The old source answered nothing after the new one's first write. |
 
+On 4bf61a6, which has the witness, its two disasters ran again with local copies and unaligned writes, with the same result. A forgotten move and a deposed site's return passed there too.
+
 Eleven moves to a third node paused writes for 1.2 to 3.2 s. Other databases waited up to 142 ms, in six of them for over 100 ms.
 
 Not checked: an owner that is lost while a third node is filled, racks, a witness on an old disk, `--without-witness`, frozen clocks, TCP and kernel clients, real engines, and the 1 and 2 ms.
