@@ -116,7 +116,6 @@ void add_lab_options(CLI::App& command, Options& options) {
       ->type_name("TABLE.KEY=VALUE")
       ->allow_extra_args(false);
   command.add_flag("--split", options.split, "Put each database's volumes on different hosts");
-  command.add_flag("--witness", options.witness, "Add an etcd in a third place");
   command.add_flag_callback(
       "--no-replication", [&options] { options.replicate = false; }, "Run only the east's nodes");
   add_link_options(command, options.link);

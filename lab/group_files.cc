@@ -13,15 +13,13 @@ namespace {
 
 constexpr const char* kGroup = "lab";
 
-toml::table describe_place(const Layout& layout, Site site) {
-  toml::array etcd;
-  for (const Member& member : layout.etcd_of(site)) etcd.push_back(member.endpoint());
-  return toml::table{{"etcd", std::move(etcd)}};
-}
-
 toml::table describe_sites(const Layout& layout) {
   toml::table sites;
-  for (const Site site : kSites) sites.insert(name_of(site), describe_place(layout, site));
+  for (const Site site : kSites) {
+    toml::array etcd;
+    for (const Member& member : layout.etcd_of(site)) etcd.push_back(member.endpoint());
+    sites.insert(name_of(site), toml::table{{"etcd", std::move(etcd)}});
+  }
   return sites;
 }
 
@@ -153,7 +151,6 @@ Status write_config(const Layout& layout, const Options& options) {
                     {"sites", describe_sites(layout)},
                     {"nodes", describe_nodes(layout, options)},
                     {"shards", describe_shards(layout, options)}};
-  if (layout.has_witness) group.insert("witness", describe_place(layout, Site::kWitness));
   for (const auto& setting : options.settings) {
     const auto change = parse_setting(setting);
     TRY(change);

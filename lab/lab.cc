@@ -28,7 +28,6 @@ Status check_options(const Options& options) {
     return fail("a site of the lab holds at most {} nodes", kMostNodes);
   }
   if (options.split && options.hosts < 2) return fail("--split needs at least two hosts");
-  if (options.witness && !options.replicate) return fail("--witness needs replication");
   return check_shape(options.link);
 }
 
@@ -44,8 +43,7 @@ Status prepare_folder(const Layout& layout) {
   const nlohmann::json description{{"version", kVersion},
                                    {"hosts", layout.hosts},
                                    {"standby_nodes", layout.standby_nodes},
-                                   {"replicate", layout.replicate},
-                                   {"witness", layout.has_witness}};
+                                   {"replicate", layout.replicate}};
   TRY(write_file(layout.dir / kDescription, description.dump(2) + "\n"));
   create_directories(layout.log_folder());
   create_directories(layout.data_folder());
@@ -87,8 +85,7 @@ Result<Lab> Lab::create(const Path& dir, const Options& options) {
   TRY(folder);
   const auto slot = claim_once(*folder);
   TRY(slot);
-  Layout layout{*folder,           *slot,          options.hosts, options.standby_nodes,
-                options.replicate, options.witness};
+  Layout layout{*folder, *slot, options.hosts, options.standby_nodes, options.replicate};
   const Status built = without_exceptions([&] { return build(layout, options); });
   if (!built) return abandon(dir, built.error());
   return Lab(std::move(layout));
@@ -116,7 +113,7 @@ Result<Lab> Lab::open(const Path& dir) {
     return fail("{} is not a lab description of version {}", file.string(), kVersion);
   }
   return Lab({*folder, *slot, description.at("hosts"), description.at("standby_nodes"),
-              description.at("replicate"), description.value("witness", false)});
+              description.at("replicate")});
 }
 
 Status Lab::down(const Path& dir) {

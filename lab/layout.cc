@@ -23,23 +23,17 @@ Members make_members(const Slot& slot, Site site, Member::Kind kind, int count) 
 
 }  // namespace
 
-std::span<const Site> Layout::places() const {
-  if (has_witness) return kPlaces;
-  return kSites;
-}
-
 Members Layout::etcd_of(Site site) const {
   return make_members(slot, site, Member::Kind::kEtcd, kEtcdMembers);
 }
 
 Members Layout::nodes_of(Site site) const {
-  if (site == Site::kWitness) return {};
   return make_members(slot, site, Member::Kind::kNode, site == Site::kEast ? hosts : standby_nodes);
 }
 
 Members Layout::everyone() const {
   Members all;
-  for (const Site site : places()) {
+  for (const Site site : kSites) {
     for (const auto& some : {etcd_of(site), nodes_of(site)}) {
       all.insert(all.end(), some.begin(), some.end());
     }

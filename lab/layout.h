@@ -3,7 +3,6 @@
 
 #include <sys/types.h>
 
-#include <span>
 #include <string>
 #include <vector>
 
@@ -37,9 +36,7 @@ struct Layout {
   int hosts;
   int standby_nodes;
   bool replicate;
-  bool has_witness = false;
 
-  std::span<const Site> places() const;
   Members etcd_of(Site site) const;
   Members nodes_of(Site site) const;
   Members everyone() const;  // All that the config names.

@@ -1,4 +1,4 @@
-// link, partition, heal, and the delay line that the lab starts for itself.
+// link, and the delay line that the lab starts for itself.
 #include "lab/commands.h"
 #include "lab/delay_line.h"
 #include "lab/network.h"
@@ -11,8 +11,6 @@ struct Request {
   std::string state;
   LinkShape shape;
   std::vector<std::string> namespaces;
-  std::vector<std::string> sides;
-  bool is_one_way = false;
 };
 
 Status change_link(const Lab& lab, const Request& request) {
@@ -36,15 +34,6 @@ Status change_link(const Lab& lab, const Request& request) {
   return set_link_cut(lab.layout().slot, request.state == "down");
 }
 
-Status part(const Lab& lab, const Request& request, bool parted) {
-  const auto ones = lab.select(CLI::detail::split(request.sides.at(0), ','));
-  TRY(ones);
-  const auto others = lab.select(CLI::detail::split(request.sides.at(1), ','));
-  TRY(others);
-  TRY(set_parted(lab.layout().slot, *ones, *others, parted));
-  return request.is_one_way ? Status() : set_parted(lab.layout().slot, *others, *ones, parted);
-}
-
 }  // namespace
 
 void add_link_commands(CLI::App& app) {
@@ -57,17 +46,6 @@ void add_link_commands(CLI::App& app) {
   command->add_option("state", request->state, "down drops all traffic, silently")
       ->check(CLI::IsMember({"up", "down"}));
   add_link_options(*command, request->shape);
-
-  const char* sides = "Two, such as: east-0,east-1 witness";
-  command = add_lab_command(app, "partition", "Silently drop what passes between two sides",
-                            [request](const Lab& lab) { return part(lab, *request, true); });
-  command->add_option("sides", request->sides, sides)->expected(2)->required();
-  command->add_flag("--one-way", request->is_one_way, "Only what the first sends to the second");
-
-  command = add_lab_command(app, "heal", "Undo one partition, or all", [request](const Lab& lab) {
-    return request->sides.empty() ? heal_partitions(lab.layout().slot) : part(lab, *request, false);
-  });
-  command->add_option("sides", request->sides, sides)->expected(2);
 
   command = add_command(app, kDelayLine, "", [request] {
     return run_delay_line(request->namespaces[0], request->namespaces[1], request->shape.passage);

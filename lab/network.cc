@@ -14,7 +14,6 @@ table ip lab {
   map member_address { typeof meta skgid : ip saddr; }
   set itself { type ipv4_addr . ipv4_addr; }
   set isolated { type ipv4_addr; }
-  set parted { type ipv4_addr . ipv4_addr; }
   set cut { type ifname; }
   chain identity {
     type nat hook postrouting priority srcnat;
@@ -24,7 +23,6 @@ table ip lab {
     type filter hook prerouting priority raw;
     iifname @cut drop
     ip saddr . ip daddr @itself accept
-    ip saddr . ip daddr @parted drop
     ip saddr @isolated drop
     ip daddr @isolated drop
   }
@@ -72,31 +70,12 @@ Status build_site(const Layout& layout, Site site) {
   return configure_site(slot, site, {"sysctl", "-p-"}, kKernelSettings);
 }
 
-// Each end is named after the place to which it leads.
-Status build_path_to_witness(const Slot& slot, Site site) {
-  TRY(configure_site(slot, site, {"ip", "-batch", "-"},
-                     fmt::format("link add witness type veth peer name {} netns {}\n",
-                                 name_of(site), slot.namespace_name(Site::kWitness))));
-  for (const auto& [from, to] : {std::pair(site, Site::kWitness), {Site::kWitness, site}}) {
-    TRY(configure_site(slot, from, {"ip", "-batch", "-"},
-                       fmt::format("link set {0} up\nroute add {1} dev {0} src {2}\n", name_of(to),
-                                   slot.member_subnet(to), slot.member_address(from, 0))));
-  }
-  return {};
-}
-
-Status change_firewalls(const Slot& slot, std::string_view script) {
-  for (const Site site : kPlaces) {
-    if (!exists(slot.namespace_path(site))) continue;
-    TRY(configure_site(slot, site, {"nft", "-f", "-"}, script));
-  }
-  return {};
-}
-
 // Adding first makes the removal of an absent element succeed. The script is one transaction.
 Status update_set(const Slot& slot, std::string_view set, std::string_view elements, bool present) {
   const auto element = fmt::format("element lab {} {{ {} }}\n", set, elements);
-  return change_firewalls(slot, "add " + element + (present ? "" : "delete " + element));
+  const auto script = "add " + element + (present ? "" : "delete " + element);
+  for (const Site site : kSites) TRY(configure_site(slot, site, {"nft", "-f", "-"}, script));
+  return {};
 }
 
 }  // namespace
@@ -108,9 +87,7 @@ Status configure_site(const Slot& slot, Site site, std::vector<std::string> tool
 }
 
 Status build_network(const Layout& layout) {
-  for (const Site site : layout.places()) TRY(build_site(layout, site));
-  if (!layout.has_witness) return {};
-  for (const Site site : kSites) TRY(build_path_to_witness(layout.slot, site));
+  for (const Site site : kSites) TRY(build_site(layout, site));
   return {};
 }
 
@@ -120,7 +97,7 @@ Status add_to_network(const Slot& slot, const Member& member) {
 
 Status remove_network(const Slot& slot) {
   std::string script;
-  for (const Site site : kPlaces) {
+  for (const Site site : kSites) {
     // A namespace takes its devices with it only later, when the slot may have a new owner.
     if (::if_nametoindex(slot.host_device(site).c_str()) != 0) {
       script += fmt::format("link delete {}\n", slot.host_device(site));
@@ -138,18 +115,6 @@ Status set_isolated(const Slot& slot, const Members& members, bool isolated) {
   std::string addresses;
   for (const Member& member : members) addresses += member.address + ",";
   return update_set(slot, "isolated", addresses, isolated);
-}
-
-Status set_parted(const Slot& slot, const Members& senders, const Members& receivers, bool parted) {
-  std::string pairs;
-  for (const Member& from : senders) {
-    for (const Member& to : receivers) pairs += fmt::format("{} . {},", from.address, to.address);
-  }
-  return update_set(slot, "parted", pairs, parted);
-}
-
-Status heal_partitions(const Slot& slot) {
-  return change_firewalls(slot, "flush set lab parted\n");
 }
 
 }  // namespace tidemark::lab

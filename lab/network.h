@@ -1,6 +1,5 @@
 // The sites' network namespaces, and the firewall that cuts things off. A site reaches the other
-// only through its device "wan" (link.h), and the witness by a cable of its own. The host has a
-// cable to each place. No place routes between two others.
+// only through its device "wan" (link.h). The host has a cable to each, which no site routes over.
 #pragma once
 
 #include "lab/layout.h"
@@ -15,9 +14,6 @@ Status remove_network(const Slot& slot);
 // Packets are dropped as they arrive, so that no sender is told.
 Status set_link_cut(const Slot& slot, bool cut);
 Status set_isolated(const Slot& slot, const Members& members, bool isolated);
-// What `senders` send to `receivers`, and not the reverse.
-Status set_parted(const Slot& slot, const Members& senders, const Members& receivers, bool parted);
-Status heal_partitions(const Slot& slot);
 
 // Feeds `script` to a tool that reads its commands from standard input, inside a site.
 Status configure_site(const Slot& slot, Site site, std::vector<std::string> tool,

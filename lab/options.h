@@ -17,7 +17,6 @@ struct Options {
   std::optional<int> racks;  // In each site. Each is a run of nodes.
   bool split = false;        // Puts each database's two volumes on different hosts.
   bool replicate = true;
-  bool witness = false;
   std::string volume_size = "1GiB";
   std::string journal_size = "64MiB";
   std::optional<std::string> save_size;

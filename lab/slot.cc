@@ -3,7 +3,6 @@
 #include <arpa/inet.h>
 
 #include <algorithm>
-#include <bit>
 #include <nlohmann/json.hpp>
 #include <vector>
 
@@ -15,17 +14,6 @@ namespace {
 constexpr std::string_view kClaims = "/run/tidemark-lab";
 constexpr std::uint32_t kSiteSize = 4096;
 constexpr std::uint32_t kSlotSize = 2 * kSiteSize;
-
-// A place's addresses in the slot. Its members have the upper half. The witness's lie in the east's
-// lower half, of which the east uses only the start.
-struct Share {
-  std::uint32_t start;
-  std::uint32_t size;
-};
-constexpr Share share_of(Site site) {
-  if (site == Site::kWitness) return {1024, 512};
-  return {std::to_underlying(site) * kSiteSize, kSiteSize};
-}
 
 // Two private ranges, since a host may route all of one: 10.192.0.0/10, then 172.24.0.0/13.
 constexpr std::uint32_t kFirstRange = 0x0AC00000;
@@ -99,22 +87,13 @@ std::string Slot::host_device(Site site) const {
   return fmt::format("tm{}-{}", number_, name_of(site));
 }
 
-std::string Slot::member_subnet(Site site) const {
-  const std::uint32_t half = share_of(site).size / 2;
-  return fmt::format("{}/{}", address(site, half), 32 - std::countr_zero(half));
-}
-
-std::string Slot::member_address(Site site, int index) const {
-  return address(site, share_of(site).size / 2 + 1 + index);
-}
-
 std::uint32_t Slot::base() const {
   return number_ < kFirstRangeSlots ? kFirstRange + number_ * kSlotSize
                                     : kSecondRange + (number_ - kFirstRangeSlots) * kSlotSize;
 }
 
 std::string Slot::address(Site site, std::uint32_t offset) const {
-  const std::uint32_t value = base() + share_of(site).start + offset;
+  const std::uint32_t value = base() + std::to_underlying(site) * kSiteSize + offset;
   return fmt::format("{}.{}.{}.{}", value >> 24, (value >> 16) & 255, (value >> 8) & 255,
                      value & 255);
 }

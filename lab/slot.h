@@ -12,13 +12,10 @@
 
 namespace tidemark::lab {
 
-enum class Site { kEast, kWest, kWitness };  // The last has an etcd and no nodes.
+enum class Site { kEast, kWest };
 inline constexpr std::array kSites{Site::kEast, Site::kWest};
-inline constexpr std::array kPlaces{Site::kEast, Site::kWest, Site::kWitness};
 constexpr Site other(Site site) { return site == Site::kEast ? Site::kWest : Site::kEast; }
-inline std::string name_of(Site site) {
-  return std::array{"east", "west", "witness"}.at(static_cast<std::size_t>(site));
-}
+inline std::string name_of(Site site) { return site == Site::kEast ? "east" : "west"; }
 
 class Slot {
  public:
@@ -40,10 +37,13 @@ class Slot {
   // The two ends of the cable between the host and a site.
   std::string host_address(Site site) const { return address(site, 1); }
   std::string gateway_address(Site site) const { return address(site, 2); }
-  std::string member_subnet(Site site) const;
-  std::string member_address(Site site, int index) const;
+  std::string member_subnet(Site site) const { return address(site, kMemberOffset) + "/21"; }
+  std::string member_address(Site site, int index) const {
+    return address(site, kMemberOffset + 1 + index);
+  }
 
  private:
+  static constexpr std::uint32_t kMemberOffset = 2048;
   explicit Slot(int number) : number_(number) {}
   std::uint32_t base() const;
   std::string address(Site site, std::uint32_t offset) const;

@@ -157,18 +157,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A member of the etcd of {{ $labels.site }} does not answer. Run tidemark status."
-      - alert: TidemarkWitnessLost
-        expr: max by (group, site) (tidemark_site_witness_vouches) == 0
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "The witness does not answer {{ $labels.site }}, or does not vouch for the source. Run tidemark status."
-      - alert: TidemarkFailoverManual
-        expr: max by (group, site) (tidemark_site_promotes_automatically) == 0
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $labels.site }} would not promote itself, despite promote_after. Run tidemark status."
       - alert: TidemarkExposed
         expr: max by (group, site) (tidemark_site_survives_one_loss) == 0
         for: 10m

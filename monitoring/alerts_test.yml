@@ -154,22 +154,6 @@ tests:
         exp_samples:
           - {labels: '{alertname="TidemarkCertificatesExpire"}', value: 1}
           - {labels: '{alertname="TidemarkEtcdMemberSilent"}', value: 1}
-  - name: the witness blinks, and later dies
-    interval: 1m
-    input_series:
-      - {series: 'tidemark_node_info{site="west"}', values: 1x20}
-      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0.1x20}
-      - {series: 'tidemark_site_witness_vouches{site="west"}', values: 1 1 0 1x7 0x10}
-      - {series: 'tidemark_site_promotes_automatically{site="west"}', values: 1 1 0 1x7 0x10}
-    promql_expr_test:
-      - expr: *firing
-        eval_time: 5m
-        exp_samples: []
-      - expr: *firing
-        eval_time: 15m
-        exp_samples:
-          - {labels: '{alertname="TidemarkWitnessLost"}', value: 1}
-          - {labels: '{alertname="TidemarkFailoverManual"}', value: 1}
   - name: writes slow down, then fail, and a database goes down; a drill's errors do not count
     interval: 1m
     input_series:

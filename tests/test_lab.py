@@ -120,32 +120,6 @@ def test_isolated_member_neither_hears_nor_is_heard(lab):
     wait_until(lambda: "missed" in etcdctl(lab, "east-etcd-0", "get", "key").stdout, "its return")
 
 
-def test_each_path_between_the_three_places_is_cut_by_itself(lab):
-    lab.up(no_start=True, witness=True)
-    lab.start("east-etcd-0", "west-etcd-0", "witness")
-    east, west, witness = (socket_at(lab, f"{one}-etcd-0") for one in ("east", "west", "witness"))
-    lab.link("down")
-    assert_dropped(east, west)
-    for site in east, west:
-        crossing_time(site, witness)
-        crossing_time(witness, site)
-
-    lab.link("up")
-    lab.partition("east", "witness")
-    lab.partition("west", "witness", one_way=True)
-    for sender, receiver in (east, witness), (witness, east), (west, witness):
-        assert_dropped(sender, receiver)
-    crossing_time(witness, west)
-    crossing_time(east, west)
-    wait_until(lambda: etcdctl(lab, "witness-etcd-0", "put", "key", "value"), "the witness")
-
-    lab.heal("east", "witness")
-    crossing_time(east, witness)
-    assert_dropped(west, witness)
-    lab.heal()
-    crossing_time(west, witness)
-
-
 def test_wiped_etcd_member_catches_up_and_a_wiped_cluster_starts_empty(lab):
     lab.up(no_start=True)
     lab.start("west-etcd")

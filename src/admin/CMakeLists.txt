@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_config tm_group tm_site tm_store tm_witness)
+tidemark_subsystem(USES tm_config tm_group tm_site tm_store)

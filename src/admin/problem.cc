@@ -60,10 +60,6 @@ constexpr auto kNames = std::to_array<Naming>({
     {kNoStandby, "no-standby"},
     {kNotServed, "not-served"},
     {kAtRisk, "at-risk"},
-    {kWitnessDown, "witness-down"},
-    {kWitnessUnsure, "witness-unsure"},
-    {kNoLease, "no-lease"},
-    {kFailoverManual, "failover-manual"},
 });
 
 }  // namespace

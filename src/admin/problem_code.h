@@ -48,10 +48,6 @@ enum class Code {
   kNoStandby,
   kNotServed,
   kAtRisk,
-  kWitnessDown,
-  kWitnessUnsure,
-  kNoLease,
-  kFailoverManual,
 };
 
 }  // namespace tidemark::admin

@@ -309,7 +309,6 @@ void Promotion::enter_unless_deposed(const wire::Epoch& epoch) {
 Status Promotion::check_begun(const wire::Epoch& epoch, const Answers& answers) const {
   const Status warranted = wire::check_warrant(env_.network, epoch);
   if (warranted || epoch.number() == 1 || options_.takes_one_nodes_word) return {};
-  if (wire::check_consents(env_.network, epoch, config_.nodes_of(options_.site))) return {};
   const auto witnesses = std::ranges::count_if(answers.nodes, [&](const auto& entry) {
     return wire::has_same_terms(entry.second.record().epoch(), epoch);
   });
@@ -343,26 +342,7 @@ void Promotion::offer(const Answers& answers) {
   }
   if (!is_confirmed_ && !events_.confirm(status)) return finish(needs_yes(kAddYes));
   shown_cut_ = status.committed_cut;
-  if (options_.silence && status.lag) recovery_point_ = env_.clock.wall() - *status.lag;
-  config_.witness.empty() ? freeze() : end_leases(status.epoch);
-}
-
-// Commits go on meanwhile, so a source that still ships loses nothing.
-void Promotion::end_leases(const wire::Epoch& present) {
-  notice_.emplace(env_, config_, present,
-                  witness::Notice::Options{options_.without_witness, options_.without_etcd,
-                                           options_.planned_from_cut != 0, options_.silence});
-  auto refuse = [this] {
-    notice_->refuse([this](const Status& ended) {
-      ended ? freeze()
-            : finish(fail("site {} was not promoted: {}", options_.site, ended.error().message));
-    });
-  };
-  if (!options_.without_etcd) return refuse();
-  // The nodes may reach an etcd that this command does not. This order stops their grants.
-  proto::Request order;
-  order.set_freeze(true);
-  survey_.ask(order, kPatience, [refuse](const Answers&) { refuse(); });
+  freeze();
 }
 
 // An older image loses more than the status said, so it is taken only when asked for.
@@ -551,7 +531,6 @@ void Promotion::propose(const wire::Epoch& fresh) {
     if (!proposal.has_epoch()) *proposal.mutable_epoch() = fresh;
     // The source may have written again since an earlier switchover was cancelled.
     proposal.mutable_epoch()->set_is_planned(fresh.is_planned());
-    proposal.mutable_epoch()->set_skips_witness(fresh.skips_witness());
     put_to_vote(std::move(proposal));
   });
 }
@@ -610,36 +589,18 @@ void Promotion::call_off(const proto::Proposal& earlier, const wire::Epoch& fres
 void Promotion::put_to_vote(proto::Proposal proposal) {
   proposal.set_ballot(ballot_);
   if (options_.without_etcd) proposal.set_is_without_etcd(true);
-  hold_ballot(proposal, [this, epoch = proposal.epoch()](const Ballot&,
-                                                         const Answers& answers) mutable {
-    // Only its vote keeps an owner from committing past the cut.
-    if (options_.without_etcd && pass_over_owners_without_a_vote(epoch, answers)) return choose();
-    // Only now, so that no node holds a warrant for a proposal that came to nothing.
-    if (const Status signed_it = authorize(epoch, answers); !signed_it) {
-      return finish(std::unexpected(signed_it.error()));
-    }
-    if (!notice_) return decide(epoch);
-    notice_->announce(wire::lowest_live_number(answers.highest), [this, epoch](const Status& told) {
-      told ? decide(epoch)
-           : finish(fail("site {} was not promoted: {}", options_.site, told.error().message));
-    });
-  });
-}
-
-Status Promotion::authorize(wire::Epoch& epoch, const Answers& votes) const {
-  if (!options_.silence) return wire::add_warrant(env_.network, epoch);
-  const std::vector<std::string> nodes = config_.nodes_of(options_.site);
-  for (const auto& [node, answer] : votes.nodes) {
-    const bool is_needed =
-        std::cmp_less(epoch.consents_size(), wire::consents_needed(nodes.size()));
-    if (is_needed && !answer.vote().consent().empty()) epoch.add_consents(answer.vote().consent());
-  }
-  return wire::check_consents(env_.network, epoch, nodes);
-}
-
-void Promotion::decide(const wire::Epoch& epoch) {
-  if (options_.without_etcd) return enter(epoch);
-  swap(wire::record_entering(epoch, options_.site), [this, epoch](auto) { enter(epoch); });
+  hold_ballot(
+      proposal, [this, epoch = proposal.epoch()](const Ballot&, const Answers& answers) mutable {
+        // Only its vote keeps an owner from committing past the cut.
+        if (options_.without_etcd && pass_over_owners_without_a_vote(epoch, answers))
+          return choose();
+        // Only now, so that no node holds a warrant for a proposal that came to nothing.
+        if (const Status signed_it = wire::add_warrant(env_.network, epoch); !signed_it) {
+          return finish(std::unexpected(signed_it.error()));
+        }
+        if (options_.without_etcd) return enter(epoch);
+        swap(wire::record_entering(epoch, options_.site), [this, epoch](auto) { enter(epoch); });
+      });
 }
 
 void Promotion::hold_ballot(const proto::Proposal& proposal,
@@ -694,8 +655,6 @@ wire::Epoch Promotion::epoch_after(const Answers& picked, SiteStatus status) con
   epoch.set_promoted_by(options_.by);
   epoch.set_promoted_at_unix_s(env_.clock.wall() / 1s);
   epoch.set_is_planned(options_.planned_from_cut != 0);
-  epoch.set_skips_witness(options_.without_witness && !config_.witness.empty());
-  epoch.set_recovery_point_unix_ms(recovery_point_ / 1ms);
   // After a switchover the other site rejoins at once.
   epoch.set_feeds_second_copies(
       !epoch.is_planned() && rule_holds("feed-the-second-copies") &&
@@ -769,14 +728,6 @@ void Promotion::enter(const wire::Epoch& epoch) {
 void Promotion::fence(const wire::Epoch& epoch) {
   if (fence_ != Fence::kNotBegun || !rule_holds("promote-fences-what-it-reaches")) return;
   fence_ = Fence::kBegun;
-  if (!config_.witness.empty() && !options_.without_witness) {
-    awaits_witness_ = true;
-    witness::publish(env_, epoch, lifetime_.guard([this](const Status& told) {
-      awaits_witness_ = false;
-      has_told_the_witness_ = told.has_value();
-      finish_once_fenced();
-    }));
-  }
   other_site_.fence(epoch, [this](Answers answers) {
     fence_ = Fence::kDone;
     fenced_ = std::move(answers);
@@ -794,12 +745,11 @@ void Promotion::skip_rollback(const wire::Epoch& epoch) {
 
 void Promotion::finish(Result<wire::Epoch> outcome) {
   outcome_ = std::move(outcome);
-  if (!notice_ || fence_ != Fence::kNotBegun) return finish_once_fenced();
-  notice_->withdraw([this](const Status&) { finish_once_fenced(); });
+  finish_once_fenced();
 }
 
 void Promotion::finish_once_fenced() {
-  if (!outcome_ || fence_ == Fence::kBegun || awaits_witness_) return;
+  if (!outcome_ || fence_ == Fence::kBegun) return;
   std::exchange(events_.done, {})(*std::exchange(outcome_, std::nullopt));
 }
 

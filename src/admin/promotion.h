@@ -12,7 +12,6 @@
 #include "admin/ballot.h"
 #include "admin/other_site.h"
 #include "site/stored_record.h"
-#include "witness/notice.h"
 
 namespace tidemark::admin {
 
@@ -48,10 +47,6 @@ struct PromotionOptions {
   bool without_history = false;
   // Finish an epoch that no operator has signed, though no two nodes are in it.
   bool takes_one_nodes_word = false;
-  // The witness is out of reach, and may go on vouching for the old source.
-  bool without_witness = false;
-  // Set if a node runs this, with no operator. The nodes' consent takes the place of a warrant.
-  std::optional<witness::Silence> silence;
 };
 
 std::vector<std::string> withheld_by(const config::Config& config, const SiteStatus& status,
@@ -73,7 +68,6 @@ class Promotion {
   bool has_entered() const { return has_entered_; }
   // Once it is done: the nodes of the other site that answer are fenced.
   const Answers& fenced() const { return fenced_; }
-  bool has_told_the_witness() const { return has_told_the_witness_; }  // Once it is done.
   // Once it is done: shards that the cut lacks, and whose owner is away or has stopped.
   const std::vector<std::string>& absent_shards() const { return absent_shards_; }
   // The volumes of each parted database that this run has seen to be whole at its cut.
@@ -91,7 +85,6 @@ class Promotion {
   void offer(const Answers& answers);
   Status check(const SiteStatus& status) const;
   Status choose_copies_with_history(SiteStatus& status, const Answers& answers) const;
-  void end_leases(const wire::Epoch& present);
   void freeze();
   void choose();
   void propose(const wire::Epoch& fresh);
@@ -99,8 +92,6 @@ class Promotion {
   bool is_as_shown(const proto::Proposal& proposal, const wire::Epoch& fresh) const;
   void call_off(const proto::Proposal& earlier, const wire::Epoch& fresh);
   void put_to_vote(proto::Proposal proposal);
-  Status authorize(wire::Epoch& epoch, const Answers& votes) const;
-  void decide(const wire::Epoch& epoch);
   void swap(const wire::SiteRecord& record, Callback<env::Revision> then);
   void hold_ballot(const proto::Proposal& proposal, Callback<const Ballot&, const Answers&> then);
   wire::Epoch epoch_after(const Answers& picked, SiteStatus status) const;
@@ -124,10 +115,6 @@ class Promotion {
   bool has_entered_ = false;
   enum class Fence { kNotBegun, kBegun, kDone } fence_ = Fence::kNotBegun;
   Answers fenced_;
-  std::optional<witness::Notice> notice_;  // If the group has a witness.
-  bool awaits_witness_ = false;
-  bool has_told_the_witness_ = false;
-  Nanos recovery_point_{};  // On the wall clock. Only with no operator.
   std::vector<std::string> absent_shards_;
   std::set<std::string> whole_volumes_;
   std::optional<Result<wire::Epoch>> outcome_;

@@ -7,11 +7,9 @@
 #include "admin/consent.h"
 #include "admin/orders.h"
 #include "admin/reload_turns.h"
-#include "base/rules.h"
 #include "group/lines.h"
 #include "wire/etcd_stall.h"
 #include "wire/members.h"
-#include "witness/amendments.h"
 
 namespace tidemark::admin {
 namespace {
@@ -43,11 +41,7 @@ std::set<std::string> starting_shards(const Answers& answers, bool only_if_held_
 class Reload {
  public:
   Reload(Desk& desk, const config::Document& file, ReloadOptions options)
-      : desk_(desk),
-        file_(file),
-        config_(desk.config()),
-        options_(std::move(options)),
-        lines_(desk.env()) {}
+      : desk_(desk), file_(file), config_(desk.config()), options_(options), lines_(desk.env()) {}
 
   Status run(const std::function<env::Etcd&(const std::string&)>& etcd_of) {
     TRY(unchanged(find_source()));
@@ -60,8 +54,7 @@ class Reload {
       return needs_yes("nothing was changed: add --yes to remove");
     }
     if (must_commit_first()) TRY(unchanged(await_commit()));
-    const auto edition =
-        is_present() ? Result<Edition>(*latest()) : accept(etcd, etcd_of(standby_));
+    const auto edition = is_present() ? Result<Edition>(*latest()) : accept(etcd);
     TRY(edition);
     // The standby takes only volumes that its config has.
     for (const std::string& site :
@@ -95,7 +88,6 @@ class Reload {
       wire::raise(highest, answers.highest);
       for (const auto& [node, answer] : answers.nodes) nodes_.push_back(node);
     }
-    present_ = highest.epoch();
     epoch_ = highest.epoch().number();
     source_ = highest.epoch().source_site();
     standby_ = config_.other_site(source_);
@@ -239,7 +231,7 @@ class Reload {
     for (const auto& [name, node] : config_.nodes) {
       if (!rehearsed_.contains(name)) plan.silent_nodes.insert(name);
     }
-    if (options_.on_plan) options_.on_plan(plan);
+    if (options_.plan != nullptr) *options_.plan = std::move(plan);
   }
 
   std::optional<Edition> latest() const {
@@ -258,7 +250,9 @@ class Reload {
   }
 
   bool removes_from_a_shard() const {
-    return does_any_node_say(&group::proto::Changes::removes_from_a_shard);
+    return std::ranges::any_of(rehearsed_, [](const auto& entry) {
+      return entry.second.changes().removes_from_a_shard();
+    });
   }
 
   // An older cut may need what is about to be removed. A node that is without it already may hold
@@ -277,41 +271,7 @@ class Reload {
     });
   }
 
-  bool does_any_node_say(bool (group::proto::Changes::*what)() const) const {
-    return std::ranges::any_of(rehearsed_,
-                               [&](const auto& entry) { return (entry.second.changes().*what)(); });
-  }
-
-  Status greet_new_witness() {
-    if (!does_any_node_say(&group::proto::Changes::adds_witness)) return {};
-    const auto told = desk_.await<Status>(
-        [&](auto done) { witness::revoke_charter(desk_.env(), present_, done); });
-    return told ? told : fail("the new witness does not answer: {}", told.error().message);
-  }
-
-  Status end_leases(env::Etcd& standbys_etcd, std::uint64_t serial) {
-    if (!does_any_node_say(&group::proto::Changes::ends_leases) ||
-        !rule_holds("release-before-unbinding"))
-      return {};
-    const env::Env own = desk_.env();
-    const env::Env env{own.clock,     own.loop, own.disk,   own.network,
-                       standbys_etcd, own.log,  own.witness};
-    auto release = [&](witness::Place place) {
-      return desk_.await<Status>(
-          [&](auto done) { witness::release(env, place, present_, serial, done); });
-    };
-    const Status at_standby = release(witness::Place::kStandby);
-    const bool at_witness = !config_.witness.empty() && release(witness::Place::kWitness);
-    if (at_standby || at_witness || options_.without_witness) return {};
-    return fail(
-        "site {0} could still promote itself, as neither its etcd ({1}) nor a witness that this "
-        "file "
-        "names has taken the change. If {0} is down, and stays so until it can reach {2}, add "
-        "--without-witness",
-        standby_, at_standby.error().message, source_);
-  }
-
-  Result<Edition> accept(env::Etcd& etcd, env::Etcd& standbys_etcd) {
+  Result<Edition> accept(env::Etcd& etcd) {
     std::vector<Edition> earlier;
     std::uint64_t serial = 1;  // The leader's first, which only silent nodes may hold.
     if (accepted_.edition) {
@@ -329,8 +289,6 @@ class Reload {
     }
     Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
     TRY(unchanged(group::add_warrant(desk_.env().network, edition)));
-    TRY(unchanged(greet_new_witness()));
-    TRY(unchanged(end_leases(standbys_etcd, serial + 1)));
     const auto swapped = swap_in(etcd, edition);
     if (!swapped) {
       return fail("etcd did not confirm the config ({}): run this again", swapped.error().message);
@@ -457,8 +415,7 @@ class Reload {
   ReloadOptions options_;
   group::Lines lines_;
   group::Lines rehearsal_lines_{desk_.env()};  // They stay open, which shows that this still runs.
-  wire::Epoch present_;
-  std::uint64_t epoch_ = 0;  // Its number.
+  std::uint64_t epoch_ = 0;
   std::string source_;
   std::string standby_;
   std::map<std::string, Answers> before_;  // By site.

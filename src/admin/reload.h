@@ -16,9 +16,7 @@ struct ReloadPlan {
 struct ReloadOptions {
   bool may_remove = false;
   bool is_dry_run = false;
-  std::function<void(const ReloadPlan&)> on_plan;
-  // Unset failover.promote_after though neither the witness nor the standby can be told.
-  bool without_witness = false;
+  std::optional<ReloadPlan>* plan = nullptr;  // Gets it, once the nodes have checked the file.
 };
 
 // The desk has the file's config. `etcd_of` gives a site's etcd.

@@ -17,7 +17,6 @@
 #include "admin/older_image.h"
 #include "admin/problem_code.h"
 #include "admin/whereabouts.h"
-#include "admin/witness_health.h"
 #include "config/quantity.h"
 #include "group/placement.h"
 #include "wire/images.h"
@@ -450,9 +449,6 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
                     .epoch = answers.highest.epoch(),
                     .committed_cut = answers.highest.committed().number(),
                     .fitness = fitness_of(site, answers)};
-  if (const auto witness = witness_health_of(answers)) {
-    std::ranges::copy(witness->problems, std::back_inserter(status.fitness.problems));
-  }
   status.problems = status.fitness.problems;
   note_problems(site, answers, status.problems);
   // That would be a commit among its own second copies.

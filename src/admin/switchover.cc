@@ -135,21 +135,8 @@ void Switchover::note_cancellations() {
                          entry.error().message));
     }
     cancellations_ = entry->revision;
-    config_.witness.empty() || without_witness_ ? await_small_backlog() : check_witness();
+    await_small_backlog();
   }));
-}
-
-// Before any write is stopped.
-void Switchover::check_witness() {
-  wire::read_through_stall<env::Entry>(
-      [&etcd = *env_.witness](auto on_read) {
-        etcd.get_latest(witness::kWitnessKey, std::move(on_read));
-      },
-      lifetime_.guard([this](const Result<env::Entry>& entry) {
-        if (entry) return await_small_backlog();
-        finish(fail("nothing was changed: {}",
-                    witness::no_answer_from_witness(entry.error()).message));
-      }));
 }
 
 void Switchover::check_not_cancelled(Callback<Status> done) {
@@ -237,15 +224,10 @@ void Switchover::promote() {
     is_overtaken_ = standby.epoch.number() != epoch_;
     return !is_overtaken_;
   };
-  promotion_ =
-      std::make_unique<Promotion>(env::Env{env_.clock, env_.loop, env_.disk, env_.network,
-                                           checked_etcd_, env_.log, env_.witness},
-                                  config_,
-                                  PromotionOptions{.site = site_,
-                                                   .by = by_,
-                                                   .planned_from_cut = last_cut_.value_or(0),
-                                                   .without_witness = without_witness_},
-                                  Promotion::Events{confirm, done});
+  promotion_ = std::make_unique<Promotion>(
+      env::Env{env_.clock, env_.loop, env_.disk, env_.network, checked_etcd_, env_.log}, config_,
+      PromotionOptions{.site = site_, .by = by_, .planned_from_cut = last_cut_.value_or(0)},
+      Promotion::Events{confirm, done});
 }
 
 void Switchover::check_swap(Callback<Status> done) {

@@ -38,14 +38,12 @@ class Switchover {
   // Lets the old source take writes again, if `site` was not yet promoted.
   // Unless forced, only if that site's etcd can rule a promotion out.
   void cancel(bool is_forced = false);
-  void do_without_witness() { without_witness_ = true; }  // As in PromotionOptions.
 
  private:
   void look(Callback<const SiteStatus&, const SiteStatus&> then);
   void await_small_backlog();
   Status lacks_volumes(const SiteStatus& as_seen) const;
   void note_cancellations();
-  void check_witness();
   void check_not_cancelled(Callback<Status> done);  // A cancellation ends the run instead.
   void stop_engines(Callback<Status> done);
   void prepare(const SiteStatus& source);
@@ -81,7 +79,6 @@ class Switchover {
   std::map<std::string, std::uint64_t> stopped_at_;  // up to these ends of the shards' journals.
   Nanos give_up_at_{};
   bool is_overtaken_ = false;
-  bool without_witness_ = false;
   bool is_forced_ = false;
   bool spares_clients_ = false;
   CheckedEtcd checked_etcd_{env_.etcd, [this](auto done) { check_swap(std::move(done)); }};

@@ -18,7 +18,6 @@ struct Options {
   std::vector<std::string> names;
   bool yes = false;
   bool dry_run = false;
-  bool without_witness = false;
   bool takes_a_mix = false;
 };
 
@@ -81,21 +80,18 @@ Status reload_file(const Invocation& invocation, const Options& options) {
   const auto opened = Session::open(invocation, *file);
   TRY(opened);
   Session& session = **opened;
-  bool differs = false;
-  auto on_plan = [&](const admin::ReloadPlan& plan) {
-    differs = !plan.changes.empty() || !plan.removals.empty();
-    report() = {{"changes", plan.changes},
-                {"removals", plan.removals},
-                {"silent_nodes", plan.silent_nodes}};
-  };
-  TRY(admin::reload(session.desk(), *file,
+  std::optional<admin::ReloadPlan> plan;
+  Status outcome =
+      admin::reload(session.desk(), *file,
                     [&](const std::string& site) -> env::Etcd& { return session.etcd_of(site); },
-                    {.may_remove = options.yes,
-                     .is_dry_run = options.dry_run,
-                     .on_plan = on_plan,
-                     .without_witness = options.without_witness}));
-  if (options.dry_run && differs) set_outcome(Outcome::kDiffers);
-  return {};
+                    {.may_remove = options.yes, .is_dry_run = options.dry_run, .plan = &plan});
+  if (!plan) return outcome;
+  report() = {{"changes", plan->changes},
+              {"removals", plan->removals},
+              {"silent_nodes", plan->silent_nodes}};
+  const bool differs = !plan->changes.empty() || !plan->removals.empty();
+  if (outcome && options.dry_run && differs) set_outcome(Outcome::kDiffers);
+  return outcome;
 }
 
 Status print_config(const Invocation& invocation) {
@@ -141,8 +137,6 @@ void add_group_commands(CLI::App& app) {
       [options](const Invocation& invocation) { return reload_file(invocation, *options); });
   reload.add_flag("--yes", options->yes,
                   "Allow removals, and a shorter history. No volume's file is deleted");
-  reload.add_flag("--without-witness", options->without_witness,
-                  "Unset promote_after, though nobody can be told");
   reload.add_flag("--dry-run", options->dry_run,
                   "Only say what would change. Exit with 2 if anything");
 

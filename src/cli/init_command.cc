@@ -85,12 +85,6 @@ void add_init_command(CLI::App& app) {
   command.add_option("--group", plan.group, "The group's name")->required();
   add_site_options(command, "source", plan.source);
   add_site_options(command, "standby", plan.standby);
-  auto* witness =
-      command.add_option("--witness", plan.witness_hosts, "The hosts of an etcd in a third place");
-  command
-      .add_option("--promote-after", plan.promote_after,
-                  "Fail over unasked after this silence, such as 30s")
-      ->needs(witness);
   auto* databases =
       command.add_option("--databases", plan.databases,
                          "Each gets NAME.log and NAME.data. Dealt to the hosts in order");

@@ -104,9 +104,8 @@ Status run_node(const NodeOptions& options) {
   os::Runtime& runtime = session.runtime();
   spdlog::logger& log = session.env().log;
   os::HeldDisk disk(runtime.disk(), *lock, self.data_dir);
-  const env::Env world{runtime.clock(),      runtime.loop(),     disk,
-                       runtime.network(),    session.env().etcd, log,
-                       session.env().witness};
+  const env::Env world{runtime.clock(),   runtime.loop(),     disk,
+                       runtime.network(), session.env().etcd, log};
   TRY(claim_folder(session, *seat, *stamps));
   const auto bundled = setup::KeyRing::read_bundle(seat->config.tls_dir);
   TRY(bundled);

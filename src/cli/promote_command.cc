@@ -19,7 +19,6 @@ struct PromoteOptions {
   bool without_etcd = false;
   bool without_history = false;
   bool without_standby = false;
-  bool without_witness = false;
   std::set<std::string> without_nodes;
   std::optional<std::string> at;
   admin::Image image = admin::Image::kCommitted;
@@ -168,8 +167,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
                                        .lacking_volumes = past->lacking_volumes,
                                        .unknown_volumes = session.volumes_only_in_the_file(),
                                        .without_history = options.without_history && options.yes,
-                                       .takes_one_nodes_word = options.yes,
-                                       .without_witness = options.without_witness};
+                                       .takes_one_nodes_word = options.yes};
   std::vector<std::string> lacking;
   auto confirm = [&](const admin::SiteStatus& status) {
     if (status.role == wire::Role::kSource) {
@@ -198,10 +196,6 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
     if (const auto& still = status.coverage.withheld_volumes; !still.empty()) {
       fmt::print("These volumes are withheld already, and stay so until `tidemark attach`: {}.\n",
                  fmt::join(still, ", "));
-    }
-    if (options.without_witness && !session.config().witness.empty()) {
-      fmt::print("Until this site reaches the witness, that may let {} start and take writes.\n",
-                 status.epoch.source_site());
     }
     std::fflush(stdout);
     return options.yes;
@@ -234,8 +228,6 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
   say_what_waits(session.config(), *epoch, promotion->absent_shards());
   say_what_is_set_aside(session.config(), *epoch, promotion->whole_volumes());
   say_what_is_fenced(session.config().other_site(invocation.site), promotion->fenced());
-  if (promotion->has_told_the_witness())
-    fmt::print("The witness fences every node there that reaches it.\n");
   return {};
 }
 
@@ -262,8 +254,6 @@ void add_promote_command(CLI::App& app) {
       ->excludes(at);
   command.add_flag("--without-etcd", options->without_etcd,
                    "The site's etcd is gone for good: decide among the nodes");
-  command.add_flag("--without-witness", options->without_witness,
-                   "The witness is down: both sites may then serve");
   command.add_flag("--without-history", options->without_history,
                    "After --at: withhold, as they are, the shards whose history has been lost");
   command.add_option("--without-node", options->without_nodes,

@@ -8,7 +8,7 @@
 
 #include "config/change.h"
 #include "config/quantity.h"
-#include "etcd/third_place.h"
+#include "etcd/aside.h"
 #include "os/log_sink.h"
 #include "os/tls_context.h"
 #include "pki/expiry.h"
@@ -108,8 +108,6 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
     TRY(etcd);
     session->etcds_[name] = std::move(*etcd);
   }
-  session->witness_ =
-      etcd::connect_to_witness(session->runtime_->loop(), session->config_, identity);
   session->desk_.emplace(session->env(), session->config_, session->waiter(),
                          [](const std::string& line) {
                            fmt::print("{}\n", line);
@@ -260,8 +258,7 @@ admin::Desk::Await Session::waiter() {
 
 env::Env Session::env() {
   return {runtime_->clock(),   runtime_->loop(), runtime_->disk(),
-          runtime_->network(), etcd_of(site_),   log_,
-          witness_.get()};
+          runtime_->network(), etcd_of(site_),   log_};
 }
 
 }  // namespace tidemark::cli

@@ -94,7 +94,6 @@ class Session {
   setup::KeyRing key_ring_;
   std::unique_ptr<os::Runtime> runtime_;
   std::map<std::string, std::unique_ptr<env::Etcd>> etcds_;  // By site.
-  std::unique_ptr<env::Etcd> witness_;
   std::optional<admin::Desk> desk_;
 };
 

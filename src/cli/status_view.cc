@@ -9,8 +9,6 @@
 
 #include "admin/block_health.h"
 #include "admin/older_image.h"
-#include "admin/self_promotion.h"
-#include "admin/witness_health.h"
 #include "config/quantity.h"
 #include "os/clock.h"
 
@@ -135,15 +133,6 @@ Json shards_of(const admin::Outlook& outlook) {
   return shards;
 }
 
-Json witness_of(const admin::Answers& answers) {
-  const auto health = admin::witness_health_of(answers);
-  if (!health) return {};
-  return {{"answers", health->answers},
-          {"vouches", health->vouches},
-          {"promotes_automatically", or_null(health->promotes_automatically)},
-          {"recovery_point", or_null(admin::recovery_point_of(answers.highest.epoch()))}};
-}
-
 // Scripts know the roles by these names.
 std::string_view json_name_of(wire::Role role) {
   if (role == wire::Role::kSource) return "source";
@@ -170,9 +159,6 @@ std::string answer_as_text(const admin::Outlook& outlook, bool shows_all) {
   if (!answers.nodes.empty()) {
     text +=
         row("role", fmt::format("{}, in epoch {}", to_string(status.role), status.epoch.number()));
-    if (const std::string point = admin::recovery_point_of(status.epoch); !point.empty()) {
-      text += row("failover", "was automatic, with the recovery point " + point);
-    }
     if (!outlook.unserved_databases.empty()) {
       const std::vector<std::string>& names = outlook.unserved_databases;
       text += row("NOT served",
@@ -202,8 +188,6 @@ std::string answer_as_text(const admin::Outlook& outlook, bool shows_all) {
                                             copy.problem().empty() ? "current" : copy.problem()));
     }
     text += list_whereabouts(outlook, shows_all);
-    if (const auto health = admin::witness_health_of(answers))
-      text += row("witness", health->describe());
     text += row("blocks", describe(admin::total_blocks(answers)));
   }
   return text + list_problems(outlook, shows_all).text;
@@ -278,7 +262,6 @@ Json status_as_json(const admin::Outlook& outlook, const admin::Verdict& verdict
        {"certificate_seconds_left", or_null(status.fitness.certificate_time_left.transform(
                                         [](auto left) { return left.count(); }))},
        {"silent_etcd_members", or_null(status.fitness.silent_etcd_members)},
-       {"witness", witness_of(answers)},
        {"bad_blocks", blocks.bad},
        {"bad_blocks_found", blocks.found},
        {"bad_blocks_mended", blocks.mended},

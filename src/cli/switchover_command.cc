@@ -6,7 +6,7 @@
 namespace tidemark::cli {
 namespace {
 
-Status switch_over(const Invocation& invocation, bool cancel, bool yes, bool without_witness) {
+Status switch_over(const Invocation& invocation, bool cancel, bool yes) {
   const auto opened = Session::open(invocation);
   TRY(opened);
   Session& session = **opened;
@@ -23,7 +23,6 @@ Status switch_over(const Invocation& invocation, bool cancel, bool yes, bool wit
     switchover.emplace(session.env(), session.config(), invocation.site, invocation.person(),
                        admin::Switchover::Events{say, done, stop_engines});
     if (!yes) switchover->spare_clients();
-    if (without_witness) switchover->do_without_witness();
     cancel ? switchover->cancel(yes) : switchover->run();
   }));
   const std::string& other = session.config().other_site(invocation.site);
@@ -40,18 +39,16 @@ Status switch_over(const Invocation& invocation, bool cancel, bool yes, bool wit
 void add_switchover_command(CLI::App& app) {
   auto cancel = std::make_shared<bool>();
   auto yes = std::make_shared<bool>();
-  auto without_witness = std::make_shared<bool>();
   CLI::App& command = add_site_command(
       app, "switchover", "Make --site the source, as planned: nothing acknowledged is lost",
-      [cancel, yes, without_witness](const Invocation& invocation) {
-        return switch_over(invocation, *cancel, *yes, *without_witness);
+      [cancel, yes](const Invocation& invocation) {
+        return switch_over(invocation, *cancel, *yes);
       });
   command.add_flag("--cancel", *cancel, "Let the old source write again, after an interrupted run");
   command.add_flag(
       "--yes", *yes,
       "Stop mapped databases, and take the disks from other clients. With --cancel: even if a "
       "promotion cannot be ruled out");
-  command.add_flag("--without-witness", *without_witness, "As for `tidemark promote`");
 }
 
 }  // namespace tidemark::cli

@@ -90,19 +90,6 @@ void compare_history(const History& before, const History& after, Change& change
   }
 }
 
-Status compare_witnesses(const Config& before, const Config& after, Change& change) {
-  const bool shares_a_member =
-      std::ranges::find_first_of(before.witness, after.witness) != before.witness.end();
-  change.adds_witness = !after.witness.empty() && !shares_a_member;
-  change.ends_leases = before.failover.promote_after && !after.failover.promote_after;
-  // The source could renew its leases at one, while the standby finds it silent at the other.
-  if (change.adds_witness && before.failover.promote_after) {
-    return fail(
-        "unset failover.promote_after before you replace the witness: make two changes of that");
-  }
-  return {};
-}
-
 // A node that comes or goes has one line, and not one for each of its keys.
 void compare_settings(const Document& before, const Document& after, Change& change) {
   auto is_of_one_node_only = [&](const std::string& key) {
@@ -166,7 +153,6 @@ Result<Change> find_change(const Document& before, const Document& after) {
   compare_names("node", old.nodes, next.nodes, change);
   compare_names("shard", old.shards, next.shards, change);
   TRY(compare_volumes(old, next, change));
-  TRY(compare_witnesses(old, next, change));
   compare_homes(old, next, change);
   compare_history(old.history, next.history, change);
   compare_settings(before, after, change);

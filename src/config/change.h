@@ -15,8 +15,6 @@ struct Change {
   std::vector<std::string> removed_shards;
   std::vector<std::string> removed_volumes;
   bool removes_from_a_shard = false;  // That stays.
-  bool adds_witness = false;          // Or replaces it.
-  bool ends_leases = false;           // It unsets failover.promote_after.
 };
 
 // Refuses what no group can follow, or what would put data at risk.

@@ -24,9 +24,6 @@ struct Site {
   std::vector<Address> etcd;  // Client addresses, reached over mutual TLS.
 };
 
-// What the third place is called, where a site would have its name.
-inline constexpr const char* kWitness = "witness";
-
 struct Node {
   std::string name;
   std::string site;
@@ -65,8 +62,6 @@ struct Shard {
   std::string name;
   std::map<std::string, std::string> home;  // The home node in each site, by site name.
   std::vector<Volume> volumes;
-  // By site: the two nodes that hold it, if `tidemark move` chose them. See group/places.h.
-  std::map<std::string, std::vector<std::string>> places;
 };
 
 // Whether a source shard sends its newest records to two other nodes of its site before answering.
@@ -95,12 +90,6 @@ struct Failover {
   bool start_unconfirmed = false;
   // A shard whose node has failed is handed to its local copy after this long. None: only by order.
   std::optional<Nanos> move_after = 15s;
-  // Lets the standby promote itself once the source has been silent to it and to the witness for
-  // this long, so that mail runs again within 10 s more with nobody awake. Off, since a source that
-  // loses both then stops, and a promotion loses the lagging writes unasked. Set it if an outage
-  // costs more than those. See journal/witness.md.
-  std::optional<Nanos> promote_after;
-  Nanos promote_max_lag = 30s;  // Of the image, at the source's last sign of life.
 };
 
 struct Config {
@@ -132,7 +121,6 @@ struct Config {
   std::uint64_t spool_size = UINT64_MAX;
   History history;
   Failover failover;
-  std::vector<Address> witness;  // The client addresses of an etcd in a third place, if any.
 
   std::map<std::string, Site> sites;  // Exactly two.
   std::map<std::string, Node> nodes;
@@ -145,8 +133,8 @@ struct Config {
   // copies: those of other racks first. Without racks, they go by name, from the next on.
   std::vector<std::string> neighbours_of(const std::string& node,
                                          std::size_t most = SIZE_MAX) const;
-  // The nodes of `site` that hold `shard`: its places, or else its home and the home's first
-  // neighbour. For who serves it, see group/placement.h.
+  // The nodes of `site` that hold `shard`: its home, and the home's first neighbour. For who serves
+  // it, see group/placement.h.
   std::vector<std::string> copies_of(const Shard& shard, const std::string& site) const;
   // The first of those in the site of `node` that is another node. Empty if there is none.
   std::string partner_of(const Shard& shard, const Node& node) const;

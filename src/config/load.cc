@@ -92,19 +92,12 @@ void read_history(const Field& table, History& history) {
   if (const Field field = table["view_memory"]) history.view_memory = field.size("1 MiB", "1 TiB");
 }
 
-void read_failover(const Field& table, bool has_witness, Failover& failover) {
-  table.allow_only({"start_unconfirmed", "move_after", "promote_after", "promote_max_lag"});
+void read_failover(const Field& table, Failover& failover) {
+  table.allow_only({"start_unconfirmed", "move_after"});
   if (const Field field = table["start_unconfirmed"]) failover.start_unconfirmed = field.boolean();
   if (const Field field = table["move_after"]) {
     failover.move_after.reset();
     if (field.text() != "never") failover.move_after = field.duration("1 s", "24 h");
-  }
-  if (const Field field = table["promote_after"]; field && field.text() != "never") {
-    failover.promote_after = field.duration("1 s", "24 h");
-    if (!has_witness) field.refuse("only a third place can tell a dead site: add a [witness]");
-  }
-  if (const Field field = table["promote_max_lag"]) {
-    failover.promote_max_lag = field.duration("5 s", "8760 h");
   }
 }
 
@@ -134,14 +127,13 @@ Result<Config> parse(std::string_view text, const std::string& path,
 Result<Config> parse_config(std::string_view text, const std::string& path) {
   return parse(text, path, [](const Field& root, const Source& source) {
     root.allow_only({"group", "first_source", "tls_dir", "replication", "storage", "history",
-                     "failover", "witness", "sites", "nodes", "shards"});
+                     "failover", "sites", "nodes", "shards"});
     Claims claims;
     Config config = read_group(root, source, claims);
     read_replication(root["replication"], config);
     read_storage(root["storage"], config);
     read_history(root["history"], config.history);
-    read_witness(root["witness"], claims, config);
-    read_failover(root["failover"], !config.witness.empty(), config.failover);
+    read_failover(root["failover"], config.failover);
     config.first_source = root["first_source"].one_of(names_in(config.sites), "a site");
     read_nodes(root["nodes"], claims, config);
     read_shards(root["shards"], claims, config);

@@ -66,16 +66,6 @@ void read_sites(const Field& sites, Claims& claims, Config& config) {
   if (config.sites.size() < 2) sites.refuse("a group has two sites: add a [sites.NAME] for each");
 }
 
-void read_witness(const Field& table, Claims& claims, Config& config) {
-  if (!table) return;
-  table.allow_only({"etcd"});
-  if (config.sites.contains(kWitness)) table.refuse("a site of this group has that name already");
-  for (const Field& member : table["etcd"].elements()) {
-    config.witness.push_back(read_reachable_address(member, claims));
-  }
-  if (config.witness.empty()) table["etcd"].refuse("list the client addresses of its etcd");
-}
-
 void read_node(const Field& entry, Claims& claims, Config& config) {
   Node node{.name = entry.checked_name(entry.key())};
   if (node.name == "operator" || node.name == "ca") {

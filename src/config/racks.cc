@@ -57,7 +57,6 @@ std::vector<std::string> Config::neighbours_of(const std::string& node, std::siz
 }
 
 std::vector<std::string> Config::copies_of(const Shard& shard, const std::string& site) const {
-  if (shard.places.contains(site)) return shard.places.at(site);
   const std::string& home = shard.home.at(site);
   std::vector<std::string> copies = neighbours_of(home, standby_copies - 1);
   copies.insert(copies.begin(), home);

@@ -7,7 +7,6 @@
 namespace tidemark::config {
 
 void read_sites(const Field& sites, Claims& claims, Config& config);
-void read_witness(const Field& table, Claims& claims, Config& config);
 void read_node(const Field& entry, Claims& claims, Config& config);
 void read_nodes(const Field& nodes, Claims& claims, Config& config);
 void read_shards(const Field& shards, Claims& claims, Config& config);

@@ -18,7 +18,6 @@ struct Env {
   Network& network;
   Etcd& etcd;
   spdlog::logger& log;
-  Etcd* witness = nullptr;  // The etcd in a third place. Used only while the config names one.
 };
 
 }  // namespace tidemark::env

@@ -30,11 +30,7 @@ site::Verdict EpochGate::judge(const wire::SiteRecord& known, const wire::SiteRe
     return kAllowed;
   }
   const Status warranted = wire::check_warrant(env_.network, epoch);
-  // Its own consent stands, though a reload may have changed the site's nodes since.
-  if (warranted || wire::check_consents(env_.network, epoch, {node_}) ||
-      wire::check_consents(env_.network, epoch, config_.nodes_of(epoch.source_site()))) {
-    return kAllowed;
-  }
+  if (warranted) return kAllowed;
   if (!doubt_ || !wire::has_same_terms(doubt_->record.epoch(), epoch)) {
     env_.log.warn("has heard of epoch {}, but {}: asking the other nodes", epoch.number(),
                   warranted.error().message);

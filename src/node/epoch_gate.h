@@ -1,10 +1,9 @@
 // Decides whether a node may enter an epoch that it hears of from a peer or from etcd, where any
 // node's key could have put it. Loop thread only.
 //
-// It may if an operator signed or ordered that epoch, or its site's nodes have consented to it (see
-// wire/warrant.h). One of 0.1.0, or from before the authority was replaced, has no signature that
-// counts. Then every other node is asked, once a second, until two say that they are in it, or the
-// only node of a site does.
+// It may if an operator signed or ordered that epoch. One of 0.1.0, or from before the authority
+// was replaced, has no signature that counts. Then every other node is asked, once a second, until
+// two say that they are in it, or the only node of a site does.
 #pragma once
 
 #include "admin/survey.h"

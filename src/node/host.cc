@@ -77,10 +77,9 @@ void Host::follow_document() {
     };
     auto has_group_config = [this] { return group::is_accepted(keeper_.edition().version()); };
     auto config_epoch = [this] { return keeper_.edition().version().epoch(); };
-    auto config_serial = [this] { return keeper_.edition().version().serial(); };
     node_ = std::make_unique<Node>(
         env_, config_, name(),
-        Node::Events{describe, events_.make_room, has_group_config, config_epoch, config_serial});
+        Node::Events{describe, events_.make_room, has_group_config, config_epoch});
     return events_.after_change();
   }
   events_.before_change();
@@ -139,8 +138,6 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   changes.mutable_removed_volumes()->Assign(change->removed_volumes.begin(),
                                             change->removed_volumes.end());
   changes.set_removes_from_a_shard(change->removes_from_a_shard);
-  changes.set_adds_witness(change->adds_witness);
-  changes.set_ends_leases(change->ends_leases);
   add_copies_given_up(config_, next.config, node_->record(), changes);
   add_local_copies_given_up(config_, next.config, node_->record().epoch(), changes);
   add_local_copies(config_, next.config, node_->record().epoch(), changes);

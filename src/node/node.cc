@@ -13,7 +13,6 @@
 #include "admin/two_images.h"
 #include "base/join.h"
 #include "history/protocol.h"
-#include "node/third_place.h"
 #include "site/stored_record.h"
 #include "wire/images.h"
 #include "wire/members.h"
@@ -85,11 +84,6 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name, 
         site::Membership::Events{[this] { on_record(); }, [this] { on_leader(); }, fill_report,
                                  [this] { check_leading(); },
                                  std::bind_front(&EpochGate::judge, &gate_)});
-    third_place_ = std::make_unique<ThirdPlace>(
-        env, config, self_, *membership_,
-        ThirdPlace::Events{events_.config_epoch, events_.config_serial,
-                           [this] { return ordered_epoch_ == record().epoch().number(); },
-                           [this] { return is_alone(); }});
     vigil_.emplace(env, config, name, *membership_);
     suspense_.emplace(env, config, name, *membership_);
     suspense_->begin(voter_->accepted_before_start(), 0ns);
@@ -225,16 +219,10 @@ void Node::on_record() {
                   "; {} promoted site {} at cut {}, at {:%FT%TZ}", epoch.promoted_by(),
                   epoch.source_site(), epoch.parent_cut().number(),
                   fmt::gmtime(std::clamp<std::time_t>(epoch.promoted_at_unix_s(), 0, UINT32_MAX))));
-    if (const auto point = admin::recovery_point_of(epoch); !point.empty()) {
-      env_.log.warn("site {} promoted itself, with the recovery point {}", epoch.source_site(),
-                    point);
-    }
     if (role == wire::Role::kSource) events_.make_room();
     for (auto& [name, shard] : shards_) shard->leave_epoch(record());
-    if (third_place_) third_place_->leave_epoch();
     source_.reset();
   }
-  if (third_place_) third_place_->follow(source_ ? &*source_ : nullptr);
   if (source_) source_->follow(record());
   // A shard that a later epoch added must not begin in this one. An empty disk has no other shard
   // through which to hear of that epoch.
@@ -261,7 +249,6 @@ source::SourceSite& Node::source() {
     source_.emplace(env_, config_, self_, record(),
                     [this](const wire::SiteRecord& news) { membership_->learn(news); });
     if (ordered_epoch_ == record().epoch().number()) source_->confirmation().note_promotion();
-    third_place_->follow(&*source_);
     on_leader();
   }
   return *source_;
@@ -404,7 +391,6 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
     status.set_has_only_its_disk(membership_->has_only_its_disk());
   }
   if (source_) source_->describe(status);
-  if (third_place_) third_place_->describe(status);
   // Otherwise the site's figure rests on a second host.
   if (lost_time_ && is_alone()) {
     for (auto& shard : *status.mutable_shards()) lost_time_->withdraw_ages(shard);
@@ -440,8 +426,7 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
   }
   std::string refusal;
   if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) {
-    const env::Peer& peer = admin_.peer(caller);
-    if (!peer.is_operator && !(third_place_ && third_place_->allows(peer, request))) {
+    if (!admin_.peer(caller).is_operator) {
       refusal = "only an operator's certificate may give orders";
     } else if (!membership_) {
       refusal = "replication is off in its config";
@@ -452,7 +437,6 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       refusal = "the order came late, and commits may pass its cut: run this again";
     } else if (request.has_freeze()) {
       events_.make_room();
-      third_place_->note_freeze();
       membership_->freeze_commits();
     } else if (request.has_confirm()) {
       if (source_ && request.confirm() == record().epoch().number()) {
@@ -482,10 +466,6 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
 
 void Node::vote(wire::CallerId caller, const admin::proto::Request& request) {
   voter_->consider(request.propose(), [this, caller, request](admin::proto::Vote vote) {
-    if (vote.is_granted() && request.propose().has_epoch() && admin_.has(caller) &&
-        !admin_.peer(caller).is_operator) {
-      vote.set_consent(third_place_->consent_to(request.propose().epoch()));
-    }
     admin::proto::NodeStatus more;
     *more.mutable_vote() = std::move(vote);
     answer(caller, request.id(), request.known(), more);

@@ -23,8 +23,6 @@
 
 namespace tidemark::node {
 
-class ThirdPlace;
-
 class Node : public nbd::Catalog {
  public:
   struct Events {
@@ -32,7 +30,6 @@ class Node : public nbd::Catalog {
     std::function<void()> make_room;              // Its site is about to be promoted, or is.
     std::function<bool()> has_group_config;       // Until then, nodes may run 0.1.0.
     std::function<std::uint64_t()> config_epoch;  // In which that config was accepted.
-    std::function<std::uint64_t()> config_serial;
   };
 
   // Opens the stores, which blocks. `config` must outlive it. Destroying it is like a kill.
@@ -109,7 +106,6 @@ class Node : public nbd::Catalog {
   std::optional<Vigil> vigil_;                     // With replication.
   std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.
   std::optional<source::SourceSite> source_;       // Of that epoch.
-  std::unique_ptr<ThirdPlace> third_place_;        // With replication.
   history::Keepers keepers_;
   std::map<std::string, std::unique_ptr<Shard>> shards_;
   std::map<std::string, Shard*> shard_of_volume_;

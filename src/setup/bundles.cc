@@ -26,7 +26,7 @@ constexpr const char* kOperators = "_operators";  // An issuer. No site can have
 
 struct Holder {
   pki::Subject subject;
-  std::string issuer;  // Its site, the witness, or kOperators.
+  std::string issuer;  // Its site, or kOperators.
   fs::path bundle;
   std::string etcd_settings;  // Only for a member of etcd.
 };
@@ -40,14 +40,14 @@ Result<std::vector<Holder>> holders_of(const config::Config& config, const fs::p
         {{config.group, name, pki::Role::kNode, {host}}, node.site, dir / "hosts" / host});
   }
   std::set<std::string> etcd_hosts;
-  for (const config::Site& site : places_with_etcd(config)) {
+  for (const auto& [site_name, site] : config.sites) {
     for (std::size_t member = 0; member < site.etcd.size(); ++member) {
       const std::string name = etcd_member_name(site, member);
       const std::string& host = site.etcd[member].host;
       if (config.nodes.contains(name)) return fail("{} is the name of an etcd member", name);
       if (!etcd_hosts.insert(host).second) return fail("{} cannot run two etcd members", host);
       holders.push_back({{config.group, name, pki::Role::kEtcd, {host}},
-                         site.name,
+                         site_name,
                          dir / "hosts" / host,
                          etcd_settings(config, site, member)});
     }
@@ -72,15 +72,10 @@ Status copy_into(const fs::path& folder, const fs::path& original) {
   return replace_file(folder / original.filename(), *content);
 }
 
-// The issuers whose holders may use the site's etcd: the site's own, and the operators'. The
-// witness admits both sites.
+// The issuers whose holders may use the site's etcd: the site's own, and the operators'.
 Result<Bytes> issuers_for(const std::string& site, const config::Config& config) {
   Bytes certificates;
-  std::vector<std::string> issuers{site, kOperators};
-  if (is_witness(config, site)) {
-    issuers.insert(issuers.end(), {config.first_source, config.other_site(config.first_source)});
-  }
-  for (const std::string& issuer : issuers) {
+  for (const std::string& issuer : {site, std::string(kOperators)}) {
     const auto path = pki::make_issuer(config.tls_dir, config.group, issuer);
     TRY(path);
     const auto certificate = read_file(*path);

@@ -96,8 +96,7 @@ void check_etcd(const config::Config& config, const config::Site& site, const st
                "on empty folders",
                found);
   } else if (!clusters.empty()) {
-    report.add(kFailure, topic, "is {} site's cluster too: give each its own",
-               config.sites.contains(site.name) ? "the other" : "a");
+    report.add(kFailure, topic, "is the other site's cluster too: give each site its own");
   } else if (answered == site.etcd.size() && obstacle.empty()) {
     report.add(kOk, topic, "{0} of {0} members answer", answered);
   }

@@ -112,12 +112,6 @@ void check_layout(const config::Config& config, Report& report) {
     report.add(kWarning, kTopic, "one dead machine stops the etcd of {}: give it three members",
                name);
   }
-  for (const auto& [name, node] : config.nodes) {
-    if (std::ranges::count(config.witness, node.address.host, &config::Address::host) == 0)
-      continue;
-    report.add(kWarning, kTopic, "the witness shares a host with {}: move it to a third place",
-               name);
-  }
   std::vector<std::string> open, skewed;
   for (const auto& [name, node] : config.nodes) {
     if (node.nbd_address) open.push_back(name);

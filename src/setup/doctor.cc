@@ -50,8 +50,6 @@ Status check_network(config::Config& config, const std::string& identity, Report
     check_site(config, seen, report);
     if (is_remote && seen.round_trip) check_socket_buffers(config, *seen.round_trip, report);
   }
-  if (!config.witness.empty())
-    check_etcd(config, {config::kWitness, config.witness}, identity, clusters, report);
   check_commits(config, visits, report);
   return {};
 }

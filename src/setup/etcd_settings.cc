@@ -29,18 +29,11 @@ config::Address listener_for(const config::Address& address) {
 // Beside the data of the site's nodes.
 std::string data_dir_of(const config::Config& config, const config::Site& site,
                         const std::string& name) {
-  const std::string& model = is_witness(config, site.name) ? config.first_source : site.name;
-  const config::Node& node = config.nodes.at(config.nodes_of(model).front());
+  const config::Node& node = config.nodes.at(config.nodes_of(site.name).front());
   return std::filesystem::path(node.data_dir).replace_filename(name);
 }
 
 }  // namespace
-
-std::vector<config::Site> places_with_etcd(const config::Config& config) {
-  std::vector<config::Site> places{config.sites.begin()->second, config.sites.rbegin()->second};
-  if (!config.witness.empty()) places.push_back({config::kWitness, config.witness});
-  return places;
-}
 
 std::string etcd_member_name(const config::Site& site, std::size_t member) {
   return fmt::format("{}-etcd-{}", site.name, member);
@@ -80,11 +73,11 @@ std::string etcd_settings(const config::Config& config, const config::Site& site
   text += "# A peer needs the site's certificate, but may call from any of its host's addresses.\n";
   text += "# From etcd 3.6 on, take EXPERIMENTAL_ out of this name.\n";
   set("EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true");
-  text += "# It takes no write during an election.\n";
+  text += "# No cut commits during an election.\n";
   set("HEARTBEAT_INTERVAL", "20");
   set("ELECTION_TIMEOUT", "200");
   set("PRE_VOTE", "true");
-  text += "# Some keys are rewritten up to 40 times a second.\n";
+  text += "# The commit record is rewritten about 40 times a second.\n";
   set("AUTO_COMPACTION_MODE", "revision");
   set("AUTO_COMPACTION_RETENTION", "10000");
   set("SNAPSHOT_COUNT", "10000");

@@ -10,12 +10,6 @@ namespace tidemark::setup {
 // In a member's bundle: the certificates of the issuers whose holders it admits.
 inline constexpr const char* kEtcdIssuers = "tls/etcd-admits.pem";
 
-// The sites, and then any witness.
-std::vector<config::Site> places_with_etcd(const config::Config& config);
-inline bool is_witness(const config::Config& config, const std::string& place) {
-  return !config.sites.contains(place);
-}
-
 // Also the name of its certificate.
 std::string etcd_member_name(const config::Site& site, std::size_t member);
 

@@ -77,7 +77,6 @@ Status spell_out_lists(Plan& plan) {
   TRY(spell_out_hosts("--source-etcd", plan.source.etcd_hosts));
   TRY(spell_out_hosts("--standby-hosts", plan.standby.hosts));
   TRY(spell_out_hosts("--standby-etcd", plan.standby.etcd_hosts));
-  TRY(spell_out_hosts("--witness", plan.witness_hosts));
   for (Rack& rack : plan.racks) TRY(spell_out_hosts("--rack", rack.hosts));
   for (Adoption& adoption : plan.adoptions) {
     const auto host = read_host("--adopt", adoption.host);
@@ -121,9 +120,6 @@ Status check_plan(const Plan& plan) {
   if (plan.source.name == plan.standby.name) return fail("the two sites need different names");
   for (const SitePlan* site : {&plan.source, &plan.standby}) {
     if (site->hosts.empty()) return fail("site {} needs a host", config::quote(site->name));
-    const auto shared = std::ranges::find_first_of(site->hosts, plan.witness_hosts);
-    if (shared != site->hosts.end())
-      return fail("--witness: {} is in a site: name a third place", *shared);
   }
   for (const std::string& host : plan.source.hosts) {
     if (std::ranges::count(plan.standby.hosts, host) == 0) continue;
@@ -163,9 +159,10 @@ std::vector<std::string> etcd_hosts_of(const Plan& plan, const SitePlan& site) {
   return hosts;
 }
 
-toml::table describe_etcd(const Plan& plan, const std::vector<std::string>& hosts) {
+toml::table describe_site(const Plan& plan, const SitePlan& site) {
   toml::array etcd;
-  for (const std::string& host : hosts) etcd.push_back(address_of(host, plan.port + 1));
+  for (const std::string& host : etcd_hosts_of(plan, site))
+    etcd.push_back(address_of(host, plan.port + 1));
   return toml::table{{"etcd", std::move(etcd)}};
 }
 
@@ -250,7 +247,7 @@ Result<std::string> write_out(Plan plan) {
   TRY(check_plan(plan));
   toml::table sites, nodes, replication, storage, history;
   for (const SitePlan* site : {&plan.source, &plan.standby}) {
-    sites.insert(site->name, describe_etcd(plan, etcd_hosts_of(plan, *site)));
+    sites.insert(site->name, describe_site(plan, *site));
     add_nodes(plan, *site, nodes);
   }
   if (plan.source_copies > 1 && plan.source.hosts.size() > 1) {
@@ -269,10 +266,6 @@ Result<std::string> write_out(Plan plan) {
                     {"nodes", std::move(nodes)},
                     {"shards", describe_shards(plan)}};
   if (!history.empty()) group.insert("history", std::move(history));
-  if (!plan.witness_hosts.empty()) group.insert("witness", describe_etcd(plan, plan.witness_hosts));
-  if (!plan.promote_after.empty()) {
-    group.insert("failover", toml::table{{"promote_after", plan.promote_after}});
-  }
   std::ostringstream text;
   text << toml::toml_formatter(group, toml::format_flags::allow_unicode_strings) << '\n';
   return text.str();

@@ -33,7 +33,6 @@ struct Plan {
   std::string group;
   SitePlan source{"east"};
   SitePlan standby{"west"};
-  std::vector<std::string> witness_hosts;  // Of an etcd in a third place, if any.
   std::vector<std::string> databases;  // Dealt out to the source's hosts in even runs, in order.
   std::size_t shards_per_host = 1;     // Fewer where a host has fewer databases.
   std::vector<Rack> racks;
@@ -52,7 +51,6 @@ struct Plan {
   std::string bandwidth_cap;
   std::string history_window;
   std::string history_size;
-  std::string promote_after;
 };
 
 // The text of cluster.toml. It is not yet checked as a config. An item of the plan's lists may

@@ -46,10 +46,6 @@ void Confirmation::take_operators_word() {
   take_word("the operator", is_waived_ ? Nanos::max() : env_.clock.boot() + kOperatorsWordLasts);
 }
 
-void Confirmation::take_word_of_witness(Nanos until) {
-  take_word("the witness", is_waived_ ? Nanos::max() : until);
-}
-
 void Confirmation::note_promotion() { take_word("the promotion", Nanos::max()); }
 
 void Confirmation::note_serving() {

@@ -7,7 +7,6 @@
 //   each copy of a shard there    | neither they nor a majority of their etcd know a later epoch
 //   one node of the other site    | the same, and it speaks for its site (node/vigil.h)
 //   every node of the other site  | none knows a later epoch
-//   the witness                   | it holds this epoch, and no promotion (witness/incumbent.h)
 //   the operator                  | they promote this site, or run `tidemark confirm`
 //
 // The word is never stored: no absence is too short for a promotion. Nor does a site that serves
@@ -33,7 +32,6 @@ class Confirmation {
   bool has_lasting_word() const { return word_until_ == Nanos::max(); }
   bool may_serve() const { return has_word() || is_waived_; }
   void take_operators_word();
-  void take_word_of_witness(Nanos until);
   void note_promotion();  // By the operator, of this site.
   void note_serving();
   void follow_config();

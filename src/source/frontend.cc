@@ -244,11 +244,6 @@ void Frontend::on_store_progress() {
   }
 }
 
-bool Frontend::has_sites_lease() const {
-  return sites_lease_ == nullptr || sites_lease_->allows_answers() ||
-         !rule_holds("answer-under-the-sites-lease");
-}
-
 void Frontend::answer_under_lease(Pending pending) {
   if (store_ == nullptr) return pending.done(std::unexpected(closed_because_));
   has_lease() ? answer(std::move(pending)) : unleased_.push_back(std::move(pending));
@@ -256,12 +251,7 @@ void Frontend::answer_under_lease(Pending pending) {
 
 void Frontend::answer(Pending pending) {
   if (!pending.ticket || gate_->may_reply(*pending.ticket)) return pending.done({});
-  gate_->hold(
-      *pending.ticket, [self = shared_from_this(), done = std::move(pending.done)]() mutable {
-        // The process may have been paused meanwhile.
-        if (self->closed_without_lease_) return done(std::unexpected(self->closed_because_));
-        self->has_sites_lease() ? done({}) : self->unleased_.push_back({.done = std::move(done)});
-      });
+  gate_->hold(*pending.ticket, [done = std::move(pending.done)]() mutable { done({}); });
 }
 
 void Frontend::close(const Error& reason) {
@@ -269,8 +259,6 @@ void Frontend::close(const Error& reason) {
   store_ = nullptr;
   gate_ = nullptr;
   guard_ = nullptr;
-  closed_without_lease_ = !has_sites_lease();
-  sites_lease_ = nullptr;
   closed_because_ = reason;
   for (Reading& reading : std::exchange(reading_, {})) {
     std::visit([&](auto& done) { done(std::unexpected(reason)); }, reading.done);

@@ -13,18 +13,16 @@
 #include "mirror/switched_gate.h"
 #include "nbd/backend.h"
 #include "store/store.h"
-#include "witness/lease.h"
 
 namespace tidemark::source {
 
 class Frontend : public std::enable_shared_from_this<Frontend> {
  public:
   // Without a gate and a guard, only the store is waited for.
-  Frontend(store::Store& store, mirror::SwitchedGate* gate, mirror::Guard* guard = nullptr,
-           const witness::Lease* sites_lease = nullptr)
-      : store_(&store), gate_(gate), guard_(guard), sites_lease_(sites_lease) {}
+  Frontend(store::Store& store, mirror::SwitchedGate* gate, mirror::Guard* guard = nullptr)
+      : store_(&store), gate_(gate), guard_(guard) {}
 
-  // The export may outlive those, if close() was called before they went.
+  // The export may outlive those three, if close() was called before they went.
   std::shared_ptr<nbd::Export> open(VolumeId volume);
   // The exports of `volume` that are open now read and change nothing more.
   void withdraw(VolumeId volume);
@@ -69,16 +67,13 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   void await_showable(const Extent& extent, Callback<Status> done);
   std::optional<cut::Ticket> sequence();
   Lsn answerable() const;
-  bool has_sites_lease() const;
-  bool has_lease() { return (guard_ == nullptr || guard_->check_lease()) && has_sites_lease(); }
+  bool has_lease() { return guard_ == nullptr || guard_->check_lease(); }
   void answer_under_lease(Pending pending);
   void answer(Pending pending);
 
   store::Store* store_;  // Null once closed.
   mirror::SwitchedGate* gate_;
   mirror::Guard* guard_;
-  const witness::Lease* sites_lease_;
-  bool closed_without_lease_ = false;
   Error closed_because_;
   std::map<VolumeId, std::uint64_t> withdrawals_;  // How many there have been.
   std::list<Reading> reading_;                     // In the store.

@@ -218,9 +218,7 @@ void Primary::serve() {
   // Its whole site may have gone back, which only the standby can tell.
   if (clearance_->has_started_unheard()) store_.release_adopted_files_warily();
   store_.release_adopted_files();
-  frontend_ = std::make_shared<Frontend>(store_, &gate_, guard_.get(), &site_->lease());
-  lease_user_ = site_->lease().use(
-      {[this] { return frontend_ && guard_->takes_writes(); }, [this] { on_answerable(); }});
+  frontend_ = std::make_shared<Frontend>(store_, &gate_, guard_.get());
   set_present(guard_->is_present());
   on_answerable();
   events_.on_serving();
@@ -344,7 +342,6 @@ void Primary::note_the_end() {
 void Primary::close(const Error& reason) {
   if (frontend_) std::exchange(frontend_, nullptr)->close(reason);
   set_present(false);
-  lease_user_.reset();
   clearance_.reset();
   guard_.reset();
 }
@@ -358,7 +355,7 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
   if (frontend_) status.set_exposure(guard_->exposure());
   if (frontend_) status.set_is_mirrored(guard_->is_mirrored());
   if (guard_) status.set_sickness(guard_->sickness());
-  if (frontend_) status.set_holds_writes(!guard_->takes_writes() || site_->lease().is_overdue());
+  if (frontend_) status.set_holds_writes(!guard_->takes_writes());
   if (sender_) {
     describe_shipping(sender_->status(), status);
     site_->interim().correct(status);

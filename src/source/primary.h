@@ -123,7 +123,6 @@ class Primary {
   bool is_handing_over_ = false;
   bool is_just_promoted_ = false;  // Until it has a guard.
   std::shared_ptr<Frontend> frontend_;
-  std::shared_ptr<witness::Lease::User> lease_user_;
   Lifetime lifetime_;
 };
 

@@ -14,7 +14,6 @@
 #include "rejoin/interim.h"
 #include "ship/protocol.h"
 #include "source/confirmation.h"
-#include "witness/lease.h"
 
 namespace tidemark::source {
 
@@ -39,7 +38,6 @@ class SourceSite {
   const rejoin::Interim& interim() const { return interim_; }
   void note_commit_at_standby() { interim_.note_commit_at_standby(); }
   Confirmation& confirmation() { return confirmation_; }
-  witness::Lease& lease() { return lease_; }
   cut::Cuts& cuts() const { return *cuts_; }
   pace::Client& pacing() { return pacing_; }
   mirror::Station& station() { return station_; }
@@ -54,7 +52,6 @@ class SourceSite {
   const config::Node& node_;
   wire::Epoch epoch_;
   Confirmation confirmation_;
-  witness::Lease lease_{env_.clock};
   rejoin::Interim interim_;
   std::unique_ptr<cut::Cuts> cuts_;
   pace::Client pacing_;

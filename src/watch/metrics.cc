@@ -6,8 +6,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "admin/witness_health.h"
-
 namespace tidemark::watch {
 namespace {
 
@@ -218,12 +216,6 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
             site.fitness.certificate_time_left.transform([](auto left) { return left.count(); }));
   sheet.add("site_silent_etcd_members", "Members of the site's etcd that do not answer.",
             site.fitness.silent_etcd_members);
-  if (const auto witness = admin::witness_health_of(*outlook.seen.here.answers)) {
-    sheet.add("site_witness_vouches", "Whether the witness answers, and vouches for the source.",
-              witness->vouches);
-    sheet.add("site_promotes_automatically", "At a standby with promote_after: whether it would.",
-              witness->promotes_automatically);
-  }
   if (outlook.stall) {
     sheet.add("site_held_up", "1 while the lag is over 5 s, by its cause.", 1,
               {"cause", outlook.stall->cause});

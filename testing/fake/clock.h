@@ -22,7 +22,7 @@ class Clock final : public env::Clock {
     return steady_base_ + run + Nanos(static_cast<std::int64_t>(drift));
   }
   Nanos boot() const override {
-    const Nanos boottime = scheduler_.now() + boot_offset_ + slewed_by() + boot_drifted_by();
+    const Nanos boottime = scheduler_.now() + boot_offset_ + slewed_by();
     return env::unslewed(boottime, boottime - suspended_, boottime - suspended_ - slewed_by());
   }
   Nanos wall() const override { return scheduler_.now() + wall_offset_; }
@@ -31,12 +31,6 @@ class Clock final : public env::Clock {
   void set_drift_ppm(double ppm) {
     rebase();
     drift_ppm_ = ppm;
-  }
-  // The same for boot(), whose oscillator is otherwise true.
-  void set_boot_drift_ppm(double ppm) {
-    boot_offset_ += boot_drifted_by();
-    boot_drifts_from_ = scheduler_.now();
-    boot_drift_ppm_ = ppm;
   }
   // steady() stands still for that much true time. Timers go by true time, and still fire.
   void stall(Nanos duration) {
@@ -77,9 +71,6 @@ class Clock final : public env::Clock {
     return slewed_before_ +
            duration_cast<Nanos>((scheduler_.now() - slews_from_) * (slew_ppm_ / 1e6));
   }
-  Nanos boot_drifted_by() const {
-    return duration_cast<Nanos>((scheduler_.now() - boot_drifts_from_) * (boot_drift_ppm_ / 1e6));
-  }
   void rebase() {
     steady_base_ = steady();
     runs_from_ = std::max(runs_from_, scheduler_.now());
@@ -90,8 +81,6 @@ class Clock final : public env::Clock {
   Nanos runs_from_{};
   double drift_ppm_ = 0;
   Nanos boot_offset_{};
-  Nanos boot_drifts_from_{};
-  double boot_drift_ppm_ = 0;
   Nanos suspended_{};
   Nanos slewed_before_{};
   Nanos slews_from_{};

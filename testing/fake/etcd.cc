@@ -63,11 +63,8 @@ class Etcd::Client final : public env::Etcd {
  private:
   static constexpr Nanos kTimeout = 2s;
 
-  bool is_among(const std::set<std::string>& places) const {
-    return places.contains(process_.machine) || places.contains(process_.site);
-  }
   bool is_reachable() const {
-    return !etcd_.faults_.down && !is_among(etcd_.faults_.unreachable_from);
+    return !etcd_.faults_.down && !etcd_.faults_.unreachable_from.contains(process_.machine);
   }
 
   // The request belongs to the world, so that it can take effect after its sender has died.
@@ -98,7 +95,7 @@ class Etcd::Client final : public env::Etcd {
             const Nanos wait = scheduler_.random().between(1ms, kTimeout);
             return answer_with_error(start + wait, std::move(done));
           }
-          if (is_among(etcd_.faults_.deaf)) {
+          if (etcd_.faults_.deaf.contains(process_.machine)) {
             operation();
             return answer_with_error(start + kTimeout, std::move(done));
           }

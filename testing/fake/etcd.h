@@ -15,7 +15,7 @@ namespace tidemark::fake {
 struct EtcdFaults {
   Delay latency{200us, 1500us};  // Each way. A call that takes over two seconds ends as an error.
   bool down = false;
-  std::set<std::string> unreachable_from;  // Machines or sites.
+  std::set<std::string> unreachable_from;  // Machines.
   std::set<std::string> deaf;              // Their calls take effect, and time out.
   // Of a call ending as an error. A write is then lost, done, or done within `late_write`.
   double error_chance = 0;

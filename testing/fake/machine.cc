@@ -52,7 +52,7 @@ void Machine::start() {
 }
 
 env::Env Machine::env() {
-  return {clock_, run().loop, disk_, *run().network, etcd_of(site()), log_, &etcd_of("witness")};
+  return {clock_, run().loop, disk_, *run().network, etcd_of(site()), log_};
 }
 
 env::Etcd& Machine::etcd_of(const std::string& site) {

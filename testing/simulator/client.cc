@@ -82,9 +82,8 @@ void Client::poll() {
   if (hosts_.machine(node_).timing().disk > 0ns) own_disk_slow_at_ = world.now();
   if (is_idle()) return;
   for (const auto& [id, request] : outstanding_) {
-    const Nanos excused_at =
-        std::max(hosts_.troubled_at(site_), oracle_.referee().unleased_at(node_));
-    const Nanos since = std::max({request.sent, own_disk_slow_at_, excused_at + kRecoveryTime});
+    const Nanos since =
+        std::max({request.sent, own_disk_slow_at_, hosts_.troubled_at(site_) + kRecoveryTime});
     if (world.now() - since <= kLongestWait) continue;
     if (!may_meet_bad_block(request) ||
         world.now() - std::max(since, last_mended_at()) > kLongestWait + kWaitForMending) {
@@ -201,10 +200,8 @@ Callback<Result<T>> Client::expect(Then then, std::optional<Place> read, History
         then(std::move(answer));
       });
   return [on_success = oracle_.ownership().on_success(*tenancy_, written),
-          judge = oracle_.referee().on_success(node_, epoch_),
           handle = std::move(handle)](Result<T> answer) mutable {
     if (answer) on_success();
-    if (answer) judge();
     handle(std::move(answer));
   };
 }

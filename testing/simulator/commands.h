@@ -18,7 +18,6 @@ void remove_volume(Mayhem& m);
 void add_host(Mayhem& m);
 void remove_host(Mayhem& m);
 void change_setting(Mayhem& m);
-void switch_automatic_promotion(Mayhem& m);
 void misplace_file(Mayhem& m);  // On one host, whose node restarts. Nothing is reloaded.
 void reload_until_done(Mayhem& m, Chore& chore);
 

@@ -34,7 +34,6 @@ void Console::ask() {
   survey_->ask({}, kPatience, [this, &world, asked_at = world.now()](admin::Answers answers) {
     answers_ = std::move(answers);
     asked_at_ = asked_at;
-    if (promotion_ || oracle_.is_handover_expected()) oracle_.referee().note_order();
     if (is_forgotten(answers_)) surveyed_.clear();
     status_ = admin::summarize(hosts_.config(), machine_.site(), answers_);
     oracle_.check_status(status_, asked_at);
@@ -105,15 +104,14 @@ void Console::begin_promotion(bool without_etcd, const std::set<std::string>& wi
   auto done = [this](const Result<wire::Epoch>& outcome) {
     finish(outcome ? Status{} : std::unexpected(outcome.error()));
   };
-  promotion_ = std::make_unique<admin::Promotion>(
-      env(), hosts_.config(),
-      admin::PromotionOptions{.site = machine_.site(),
-                              .by = "the simulator",
-                              .image = image,
-                              .without_etcd = without_etcd,
-                              .without_nodes = without_nodes,
-                              .without_witness = without_witness_},
-      admin::Promotion::Events{confirm, done});
+  promotion_ =
+      std::make_unique<admin::Promotion>(env(), hosts_.config(),
+                                         admin::PromotionOptions{.site = machine_.site(),
+                                                                 .by = "the simulator",
+                                                                 .image = image,
+                                                                 .without_etcd = without_etcd,
+                                                                 .without_nodes = without_nodes},
+                                         admin::Promotion::Events{confirm, done});
 }
 
 }  // namespace tidemark::simulator

@@ -23,7 +23,6 @@ class Console {
   // Each of these commands interrupts the one before.
   void begin_promotion(bool without_etcd = false, const std::set<std::string>& without_nodes = {},
                        admin::Image image = admin::Image::kCommitted);
-  void pass_over_witness(bool does) { without_witness_ = does; }  // In later promotions.
   void begin_rejoin();
   void begin_switchover(bool cancels = false);  // To this site.
   void interrupt();
@@ -47,7 +46,6 @@ class Console {
   std::unique_ptr<admin::Promotion> promotion_;
   std::unique_ptr<admin::Survey> rejoin_;
   std::unique_ptr<admin::Switchover> switchover_;
-  bool without_witness_ = false;
   Status outcome_;
 };
 

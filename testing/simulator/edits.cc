@@ -235,14 +235,6 @@ void misplace_file(Mayhem& m) {
   restart(m, node);
 }
 
-void switch_automatic_promotion(Mayhem& m) {
-  begin_edit(m, [&m](Chore& chore, config::Config file) {
-    std::optional<Nanos>& after = file.failover.promote_after;
-    after = after ? std::nullopt : std::optional<Nanos>(3s);
-    apply(m, chore, std::move(file));
-  });
-}
-
 void change_setting(Mayhem& m) {
   begin_edit(m, [&m](Chore& chore, config::Config file) {
     file.cut_period += 1ms;

@@ -11,12 +11,6 @@ void Handover::begin(Kind kind) {
   if (has_lost_etcd(site_)) cluster_.world().etcd(site_).faults().down = true;
 }
 
-void Handover::adopt() {
-  replace_lost_etcd();
-  begin(Kind::kPromotion);
-  site_ = cluster_.source();
-}
-
 Console& Handover::step() {
   // The old image of the site that was deposed may have been promoted meanwhile.
   if (cluster_.oracle().epoch().number() > settled_epoch_ && site_ != cluster_.source()) {

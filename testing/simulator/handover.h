@@ -12,7 +12,6 @@ class Handover {
   explicit Handover(Cluster& cluster) : cluster_(cluster) {}
 
   void begin(Kind kind);  // To the present standby. Runs no command yet.
-  void adopt();           // One that the present source has begun by promoting itself.
   Console& step();        // Begins the command that is due, at that console.
   void cancel();          // A switchover, which a later step() then runs again.
   // The source serves, and the other site is its standby. True before the first begin().

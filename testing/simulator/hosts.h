@@ -40,9 +40,6 @@ class Hosts {
   // As Files::hand, with the operator's file or another.
   Status hand(const std::string& name);
   Status hand(const std::string& name, config::Config file);
-  const config::Config* running_config(const std::string& name) const {  // Null if it never ran.
-    return starts(name) == 0 ? nullptr : &hosts_.at(name).config;
-  }
   bool is_behind_the_file(const std::string& name) const;  // It runs, on an older one.
   fake::Machine& machine(const std::string& name) const { return world_.machine(name); }
   // Null unless it is running, has a config, and is not paused.

@@ -8,7 +8,6 @@
 #include "simulator/moves.h"
 #include "simulator/strike.h"
 #include "simulator/sweep.h"
-#include "simulator/third_place.h"
 #include "simulator/two_images.h"
 
 int main(int argc, char** argv) try {
@@ -27,10 +26,9 @@ int main(int argc, char** argv) try {
       throw CLI::ValidationError("--seeds", "give one seed, or FIRST..LAST");
     }
   };
-  simulator::Forced kinds{
-      std::string(simulator::kLeaveBehind), std::string(simulator::kLastingFault),
-      std::string(simulator::kLocalCopies), std::string(simulator::kMoves),
-      std::string(simulator::kWitness),     std::string(simulator::kAutomaticPromotion)};
+  simulator::Forced kinds{std::string(simulator::kLeaveBehind),
+                          std::string(simulator::kLastingFault),
+                          std::string(simulator::kLocalCopies), std::string(simulator::kMoves)};
   for (const auto table : {simulator::all_strikes(), simulator::all_commands()}) {
     for (const simulator::Strike& strike : table) kinds.emplace_back(strike.name);
   }

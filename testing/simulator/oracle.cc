@@ -43,7 +43,6 @@ Oracle::EpochLog& Oracle::log_of(const wire::Epoch& epoch) {
                        log.epoch.parent_cut().number(), epoch.parent_cut().number()));
   }
   wire::add_moves_of(log.epoch, epoch);
-  referee_.note_epoch(epoch);
   return log;
 }
 
@@ -234,7 +233,7 @@ History& Oracle::reopen(const wire::Epoch& epoch, const Part& part, const std::s
                         const Image& found) {
   EpochLog& log = log_of(epoch);
   if (const auto next = epochs_.upper_bound(epoch.number());
-      expects_no_false_word_ && next != epochs_.end() && !referee_.is_unwitnessed(next->first) &&
+      expects_no_false_word_ && next != epochs_.end() &&
       hosts_.dark_until(epoch.source_site()) > next->second.known_since) {
     report(fmt::format("{} serves {}, though its whole site has started since it was deposed", node,
                        part.name));
@@ -796,12 +795,6 @@ Status Oracle::check_sites_are_equal() {
 
 bool Oracle::began_with_loss(const wire::Epoch& epoch) {
   return right_until(epochs_.at(epoch.number() - 1), epochs_.at(epoch.number()).first) != kNever;
-}
-
-std::optional<Nanos> Oracle::first_loss_of(const wire::Epoch& epoch) {
-  const auto until = right_until(epochs_.at(epoch.number() - 1), epochs_.at(epoch.number()).first);
-  if (!until || *until == kNever) return std::nullopt;
-  return until->time;
 }
 
 void Oracle::check_switchovers() {

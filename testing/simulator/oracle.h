@@ -12,7 +12,6 @@
 #include "simulator/history.h"
 #include "simulator/marks.h"
 #include "simulator/ownership.h"
-#include "simulator/referee.h"
 
 namespace tidemark::simulator {
 
@@ -25,7 +24,6 @@ class Oracle {
   void report(const std::string& violation);
   Stamp now() { return {hosts_.world().now(), ++stamps_}; }
   Ownership& ownership() { return ownership_; }
-  Referee& referee() { return referee_; }
 
   void begin(const std::string& part, Image image);  // Its content when the group first starts.
   // A client found `node` serving this image of the part, with marks for what it could not read.
@@ -84,7 +82,6 @@ class Oracle {
   Status check_local_copies_are_current(const std::string& shard = "");
   // Whether `epoch` began without a change that was answered or seen in the one before.
   bool began_with_loss(const wire::Epoch& epoch);
-  std::optional<Nanos> first_loss_of(const wire::Epoch& epoch);  // When the first such was shown.
 
  private:
   using Contents = std::map<std::string, Fingerprint>;  // By part. Some may be unknown.
@@ -175,7 +172,6 @@ class Oracle {
   MarkWatch marks_{hosts_};
   Status verdict_;
   Ownership ownership_{hosts_, [this](const std::string& violation) { report(violation); }};
-  Referee referee_{hosts_, [this](const std::string& violation) { report(violation); }};
   bool is_handover_expected_ = false;
   bool may_overwrite_lost_blocks_ = false;
   bool expects_no_false_word_ = false;

@@ -3,7 +3,6 @@
 #include "simulator/commands.h"
 #include "simulator/lasting.h"
 #include "simulator/moves.h"
-#include "simulator/third_place.h"
 #include "simulator/two_images.h"
 #include "simulator/way_back.h"
 
@@ -51,7 +50,6 @@ class Run {
   Status play(const Forced& forced, bool leaves_behind, bool has_lasting_fault) {
     draw_conditions(cluster_);
     if (!cluster_.config().failover.start_unconfirmed) cluster_.oracle().expect_no_false_word();
-    if (!cluster_.config().witness.empty()) third_place_.emplace(mayhem_);
     cluster_.hosts().start_the_dead();
     cluster_.traffic().start(draw_load(random_));
     if (random_.chance(0.8)) {
@@ -63,9 +61,8 @@ class Run {
     if (leaves_behind && mayhem_.has_served) leave_hosts_behind(mayhem_);
     auto strikes = draw_strikes(random_, forced);
     if (leaves_behind) strikes.insert(strikes.end(), strikes.size() / 8 + 1, &kPromoteEitherImage);
-    const bool is_healthy = mayhem_.has_served && !has_lasting_fault && !leaves_behind;
-    if (third_place_) TRY(third_place_->join(strikes, is_healthy && !ambush_));
     if (ambush_) {
+      const bool is_healthy = mayhem_.has_served && !has_lasting_fault && !leaves_behind;
       if (is_healthy && random_.chance(0.4)) TRY(survive_a_lost_host(mayhem_));
       wreak_among_moves(strikes);
     } else {
@@ -103,7 +100,6 @@ class Run {
   }
 
   Status recover() {
-    if (third_place_) third_place_->settle();
     TRY(finish_handover());
     // An interrupted rejoin may have shown in the status before it was durable.
     if (cluster_.oracle().epoch().number() > 1) std::ignore = cluster_.rejoin(cluster_.standby());
@@ -114,9 +110,6 @@ class Run {
     TRY(check_set_aside(cluster_));
     cluster_.traffic().start(draw_load(random_));
     cluster_.run_for(random_.between(0ms, 200ms));
-    if (cluster_.config().failover.promote_after && random_.chance(0.6)) {
-      return survive_a_lost_site(cluster_);
-    }
     if (random_.chance(0.7)) return cluster_.promote(cluster_.standby());
     mayhem_.handover.begin(
         random_.one_of({Handover::Kind::kPromotion, Handover::Kind::kSwitchover}));
@@ -163,7 +156,6 @@ class Run {
   Mayhem mayhem_;
   fake::Random& random_;
   std::optional<Ambush> ambush_;
-  std::optional<ThirdPlace> third_place_;
 };
 
 }  // namespace
@@ -173,7 +165,6 @@ RunOutcome run_seed(std::uint64_t seed, const Forced& forced) {
   Shape shape = draw_shape(random);
   if (std::ranges::count(forced, kLocalCopies) > 0) shape.source_copies = shape.standby_copies = 2;
   if (std::ranges::count(forced, kMoves) > 0) fit_for_moves(shape, random);
-  fit_third_place(shape, seed, forced);
   Cluster cluster(random.next(), shape);
   cluster.console("east").env().log.info(
       "{} + {} nodes, {} shards of {} KiB, {} KiB for saves{}{}{}{}", shape.east_nodes,

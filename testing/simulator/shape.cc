@@ -39,9 +39,6 @@ config::Config config_of(const Shape& shape) {
   config.mirrors = shape.mirrors;
   config.failover.start_unconfirmed = shape.start_unconfirmed;
   config.failover.move_after = shape.move_after;
-  if (shape.has_witness) config.witness.resize(1);
-  config.failover.promote_after = shape.promote_after;
-  config.failover.promote_max_lag = shape.promote_max_lag;
   config.history.window = shape.history_window;
   config.history.interval = 500ms;
   config.journal_size = shape.journal_bytes;

@@ -23,9 +23,6 @@ struct Shape {
   Nanos history_window{};
   bool start_unconfirmed = false;
   std::optional<Nanos> move_after = config::Failover{}.move_after;
-  bool has_witness = false;
-  std::optional<Nanos> promote_after;
-  Nanos promote_max_lag = config::Failover{}.promote_max_lag;
   // The volume files exist before the first start, with other data in each site.
   bool is_prefilled = false;
   bool is_split = false;   // Each database has its log on one shard and its data on the one before.

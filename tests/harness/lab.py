@@ -63,8 +63,6 @@ class Lab:
     free = partialmethod(command, "free")
     isolate = partialmethod(command, "isolate")
     reconnect = partialmethod(command, "reconnect")
-    partition = partialmethod(command, "partition")
-    heal = partialmethod(command, "heal")
 
     def members(self) -> dict[str, dict[str, Any]]:
         """By name: state, pid, address, port and data_dir."""
@@ -72,7 +70,13 @@ class Lab:
 
     def part(self, ones: list[str], others: list[str]) -> None:
         """Drops all that passes between these members, and nothing else."""
-        self.partition(",".join(ones), ",".join(others))
+        members = self.members()
+        for senders, receivers in (ones, others), (others, ones):
+            addresses = ", ".join(members[name]["address"] for name in senders)
+            for member in (members[name] for name in receivers):
+                run("nsenter", f"--target={member['pid']}", "--net", "nft",
+                    f"add rule ip lab faults ip saddr {{ {addresses} }} "
+                    f"ip daddr {member['address']} drop")
 
     def volume_file(self, node: str, shard: str, volume: str) -> Path:
         return self.dir / "data" / node / "shards" / shard / "volumes" / volume

@@ -3,14 +3,12 @@
 #include "simulator/expect.h"
 #include "simulator/moves.h"
 #include "simulator/run.h"
-#include "simulator/third_place.h"
 
 namespace tidemark::simulator {
 namespace {
 
 constexpr int kSeedsInABlock = 25;
 constexpr int kMovingSeedsInABlock = 10;
-constexpr int kWitnessedSeeds = 10;
 
 class Seeds : public testing::TestWithParam<int> {};
 
@@ -39,16 +37,6 @@ TEST_P(MovingSeeds, KeepEveryPromise) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Quick, MovingSeeds, testing::Range(1, 20, kMovingSeedsInABlock));
-
-class WitnessedSeeds : public testing::TestWithParam<std::string_view> {};
-
-TEST_P(WitnessedSeeds, KeepEveryPromise) {
-  for (int seed = 1; seed <= kWitnessedSeeds; ++seed) {
-    EXPECT_OK(run_seed(seed, {std::string(GetParam())}).verdict) << "seed " << seed;
-  }
-}
-
-INSTANTIATE_TEST_SUITE_P(Quick, WitnessedSeeds, testing::Values(kWitness, kAutomaticPromotion));
 
 TEST(Replay, ASeedGivesTheSameRunAgain) {
   for (int seed = 1; seed <= 8; ++seed) {
