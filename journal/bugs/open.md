@@ -10,6 +10,7 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 | W40 | A group that has run format 2 keeps [a key of marks](w40-data-like-a-mark.md#the-key-was-no-secret-l19) that follows from `ca.crt`, so a crafted write is refused. | `test_a_group_that_had_no_secret_takes_any_write` |
 | O7 | If etcd [forgets a handover](../attacks-on-the-handover.md#what-was-found) before the standby has it, and it surfaces later, writes that the old owner answered meanwhile can be set aside. | None |
 | Lease | An old owner whose [clocks were frozen](../lease.md), and that wakes cut off, can answer stale reads for up to 3 s. | None |
+| Sweep | `restore` can choose a copy that slept through an epoch. A local copy can differ after its database parted during a first copy. A node that cannot read its stored config can start on an older one. [Fixes exist](../left-out-of-0.2.0.md), and are not merged. | In the patch |
 
 ## The recovery point stands still, or there is no image
 
@@ -32,6 +33,9 @@ says otherwise. A name in CamelCase is in `scenarios.cc`, and the others are pyt
 
 These are narrower, and have no test.
 
+- `rejoin --without-node` is refused if that node died after the promotion, holding a withheld database. There is no remote copy until it returns. It was not traced.
+- `promote --at` a point from before a finished rollback withholds that database.
+- A source node ignores cores that its cpuset gains, until it restarts.
 - [G8](g08-redial-storm.md): sixty hosts that start on four shared cores can take over 2 min, as handshakes starve etcd and the lead keeps moving. Two of its storms are gone, and the file counts the rest.
 - The simulated operator does not take three ways out that the product names: seeds [6004378](../attacks-on-recovery.md#fresh-seeds) and [9001965](../attacks-on-the-handover.md#fresh-seeds-without-moves), and a lost file while the only other source node is being removed.
 - A standby copy that was rebuilt [never regains its snapshots](../attacks-on-snapshots.md). `snapshot list` says so, and `status` does not.
