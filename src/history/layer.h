@@ -4,6 +4,7 @@
 // Every call blocks. A layer is used from one thread at a time.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <string>
 
@@ -28,7 +29,8 @@ class Layer {
   std::uint64_t number() const;  // In its name.
   const std::shared_ptr<env::File>& file() const { return file_; }
   std::uint64_t length() const { return seal_.length(); }
-  Lsn covered() const { return Lsn{seal_.covered_lsn()}; }
+  // The store has no record from before its graft, so there is none to miss.
+  Lsn covered() const { return Lsn{std::max(seal_.covered_lsn(), header_.grafted_at())}; }
 
   // Takes in the whole entries that follow the seal, and cuts off a torn one. Call before add().
   Status recover_tail();

@@ -193,6 +193,18 @@ TEST_P(Model, EveryHoldShowsItsMomentThroughCrashes) {
   EXPECT_THAT(disk.files(), testing::IsSubsetOf({"/history/new"}));
 }
 
+TEST_P(Model, ASnapshotOutlastsAStartBetweenAGraftAndItsFirstCheckpoint) {
+  ASSERT_OK(hold({{kFirst}, Hold::Kind::kSnapshot}));
+  for (const std::uint64_t position : {5000, 9000, 300}) {
+    lsn = checkpoint = Lsn{grafted_at = position};
+    ASSERT_OK(open());
+    ASSERT_OK(random.chance(0.5) ? write({kFirst, random.below(kVolumeBytes), 1}) : tidy());
+    random.chance(0.5) ? disk.power_cut() : disk.kill();
+    ASSERT_OK(open());
+    EXPECT_OK(check(kept.at(0)));
+  }
+}
+
 TEST_P(Model, AnOldSnapshotBehindPassingPointsKeepsEachBlockOnce) {
   image.fill({kFirst, 0, kVolumeBytes}, 'o');
   ASSERT_OK(hold({{kFirst}, Hold::Kind::kSnapshot}));
