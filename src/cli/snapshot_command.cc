@@ -70,7 +70,8 @@ void print_line(const config::Config& config, const SnapshotStatus& status) {
 }
 
 Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& options) {
-  history::SnapshotOrder order{.name = options.name, .databases = options.databases};
+  history::SnapshotOrder order{
+      .name = options.name, .databases = options.databases, .needs_a_free_name = true};
   if (options.at) {
     const auto at = history::parse_point_name(*options.at, session.env().clock.wall());
     TRY(at);
@@ -117,10 +118,9 @@ Result<std::optional<SnapshotStatus>> find_earlier(const SnapshotList& listed,
   if (!name) return std::nullopt;
   const auto earlier = listed.find(*name);
   TRY(earlier);
-  auto order_of = [](const SnapshotStatus& one) {
-    return std::pair(one.about.point().epoch(), one.about.point().cut().number());
-  };
-  if (order_of(*earlier) <= order_of(later)) return *earlier;
+  if (history::order_of(earlier->about.point()) <= history::order_of(later.about.point())) {
+    return *earlier;
+  }
   return fail("snapshot {} is later than {}", *name, later.about.name());
 }
 
@@ -173,7 +173,7 @@ Status remove(Session& session, SiteSnapshots& site, const SnapshotOptions& opti
       [&](auto done) { site.remove(options.name, options.keeps_changes, done); });
   TRY(before);
   for (const std::string& problem : before->problems) {
-    fmt::print(stderr, "{}. It may keep its part until a later `snapshot delete`.\n", problem);
+    fmt::print(stderr, "{}. It drops its part once it meets the other copy again.\n", problem);
   }
   report() = {{"name", options.name},
               {"only_changes", options.keeps_changes},

@@ -8,12 +8,16 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <vector>
 
 #include "base/ids.h"
 #include "base/result.h"
 #include "history/history.pb.h"
 
 namespace tidemark::history {
+
+class Span;
+using Spans = std::vector<std::shared_ptr<Span>>;  // Oldest first.
 
 using PastVolumes = google::protobuf::RepeatedPtrField<proto::PastVolume>;
 // Whether a promotion takes that volume back past that point.
@@ -33,8 +37,8 @@ class Hold {
   };
   static constexpr std::uint64_t kNotBegun = UINT64_MAX;
 
-  Hold(Lsn lsn, Terms terms, std::uint64_t layer)
-      : lsn_(lsn), terms_(std::move(terms)), layer_(layer) {}
+  Hold(Lsn lsn, Terms terms, std::uint64_t layer, Spans overlays = {})
+      : lsn_(lsn), terms_(std::move(terms)), overlays_(std::move(overlays)), layer_(layer) {}
 
   Lsn lsn() const { return lsn_; }
   const Terms& terms() const { return terms_; }
@@ -42,6 +46,8 @@ class Hold {
   // The first of those that have what was overwritten since. There is none until one is needed.
   std::uint64_t layer() const { return layer_; }
   bool has_begun() const { return layer_ != kNotBegun; }
+  // Of a regained snapshot: what it shows in place of that moment's content. The last counts first.
+  const Spans& overlays() const { return overlays_; }
   Status health() const { return has_ended_ ? std::unexpected(ended_because_) : Status{}; }
 
  private:
@@ -49,6 +55,7 @@ class Hold {
 
   const Lsn lsn_;
   const Terms terms_;
+  const Spans overlays_;
   std::atomic<std::uint64_t> layer_;
   std::optional<proto::LayerHeader> label_;  // For its first layer, until that is made.
   std::atomic<bool> has_ended_ = false;

@@ -19,6 +19,7 @@ inline constexpr std::uint32_t kVersion = 1;
 inline constexpr std::uint64_t kTurnBytes = 4 * kMiB;
 // Of reads in flight: what a disk of 3 GB/s needs if each takes 5 ms.
 inline constexpr std::uint64_t kAheadBytes = 16 * kMiB;
+inline constexpr int kMostRangesInRead = 256;
 
 inline std::string service_of(const std::string& shard) { return "history/" + shard; }
 
@@ -49,6 +50,9 @@ inline std::pair<std::string, std::optional<std::string>> split_changes_export_n
   const std::size_t to = name.find('/');
   if (from >= to || to == std::string::npos) return {name, std::nullopt};
   return {name.substr(0, from) + name.substr(to), name.substr(from + 1, to - from - 1)};
+}
+inline auto order_of(const proto::Point& point) {
+  return std::pair(point.epoch(), point.cut().number());
 }
 inline Status check_snapshot_name(const std::string& name) {
   constexpr std::size_t kLongest = 64;

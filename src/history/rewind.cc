@@ -1,5 +1,6 @@
 #include "history/rewind.h"
 
+#include <algorithm>
 #include <cerrno>
 
 namespace tidemark::history {
@@ -20,7 +21,9 @@ Status check_has(const Hold& hold, VolumeId volume) {
 
 Result<std::vector<Patchwork::Part>> Rewind::cover(const Extent& extent, std::size_t most) {
   if (const std::uint64_t version = log_->version(); std::exchange(version_, version) != version) {
-    since_.set(log_->spans(hold_->layer()));
+    Spans spans = log_->spans(hold_->layer());
+    spans.insert(spans.end(), hold_->overlays().begin(), hold_->overlays().end());
+    since_.set(spans);
   }
   // Only now: spans are thinned once the hold has ended.
   TRY(check_has(*hold_, extent.volume));
@@ -30,7 +33,8 @@ Result<std::vector<Patchwork::Part>> Rewind::cover(const Extent& extent, std::si
 Result<env::File*> Rewind::file_of(const Patch& patch) {
   if (!files_.contains(patch.layer)) {
     if (files_.size() == kMostOpenFiles) files_.erase(std::prev(files_.end()));
-    const UndoFolder& folder = log_->folder();
+    const UndoFolder folder =
+        patch.layer >= kFirstOverlay ? log_->folder().of_overlays() : log_->folder();
     auto file = folder.disk.open(folder.layer(patch.layer), env::OpenMode::kExisting);
     TRY(file);
     files_[patch.layer] = std::move(*file);
@@ -84,8 +88,13 @@ Status Rewind::replay(PieceVisitor visit) {
 
 Result<std::vector<Extent>> Rewind::changed_since(const Hold& earlier, Extent extent,
                                                   std::size_t most) {
-  if (earlier.layer() > hold_->layer()) return fail("the other snapshot is of a later cut");
-  before_.set(log_->spans(earlier.layer(), hold_->layer()));
+  // A regained snapshot may rest on a later moment than the other's.
+  Spans between = log_->spans(std::min(earlier.layer(), hold_->layer()),
+                              std::max(earlier.layer(), hold_->layer()));
+  std::ranges::set_symmetric_difference(earlier.overlays(), hold_->overlays(),
+                                        std::back_inserter(between), std::greater(), &Span::first,
+                                        &Span::first);
+  before_.set(between);
   for (const Hold* hold : {&earlier, hold_.get()}) TRY(check_has(*hold, extent.volume));
   std::vector<Extent> changed;
   while (extent.length != 0) {

@@ -14,6 +14,8 @@ struct SnapshotOrder {
   std::set<std::string> databases;  // None: all that the standby protects.
   std::optional<PointName> at;      // Or else at the committed cut.
   Nanos keep{};                     // Zero: until it is deleted.
+  // It will be asked for by name. So refuse one that a silent copy may have for a deleted snapshot.
+  bool needs_a_free_name = false;
 };
 
 class SiteSnapshots {
@@ -24,7 +26,7 @@ class SiteSnapshots {
   // On every copy that has the cut, and at least one of each shard. Code EEXIST if the name is
   // taken.
   void create(SnapshotOrder order, Callback<Result<SnapshotStatus>> done);
-  // Gives the list from before. A copy that is silent loses it with a later creation or removal.
+  // Gives the list from before. A copy that is silent hears of it later, from the other.
   // Code ENOENT if there is none.
   void remove(const std::string& name, bool keeps_changes, Callback<Result<SnapshotList>> done);
 

@@ -30,11 +30,15 @@ struct SnapshotList {
   std::map<std::string, std::string> ended;  // By name: how the last one came to its due end.
   // The ids of those that were deleted, but that a copy which was away still has.
   std::vector<std::uint64_t> leftovers;
+  // By the name of one that has ended: why a copy that may still keep it cannot be asked.
+  std::map<std::string, std::string> names_in_doubt;
 
   // The newest of that name. Code ENOENT if there is none.
   Result<SnapshotStatus> find(const std::string& name) const;
 };
 
+// Each with its databases and shards.
+std::vector<proto::NamedSnapshot> snapshots_in(const proto::State& state);
 // `answers` are to a request that `lists_snapshots`.
 SnapshotList list_snapshots(const Lines& lines, const Answers& answers);
 

@@ -150,17 +150,19 @@ Result<std::vector<Patchwork::Part>> Span::list(std::optional<Index>& cursor, co
 }
 
 void SpanReader::set(const Spans& spans) {
-  std::map<std::uint64_t, Cursor> before = std::exchange(cursors_, {});
+  std::map<std::int64_t, Cursor> before = std::exchange(cursors_, {});
   for (const auto& span : spans) {
-    Cursor& known = before[span->first()];
-    cursors_[span->first()] = known.span == span ? std::move(known) : Cursor{span};
+    const auto first = static_cast<std::int64_t>(span->first());
+    Cursor& known = before[first];
+    cursors_[first] = known.span == span ? std::move(known) : Cursor{span};
   }
 }
 
 Result<std::vector<Patchwork::Part>> SpanReader::cover(Extent extent, std::size_t most,
                                                        std::uint64_t from) {
   Patchwork found;
-  for (auto one = cursors_.lower_bound(from); one != cursors_.end(); ++one) {
+  for (auto one = cursors_.lower_bound(static_cast<std::int64_t>(from)); one != cursors_.end();
+       ++one) {
     const auto parts = one->second.span->list(one->second.index, extent, most);
     TRY(parts);
     for (const auto& [part, patch] : *parts) found.lay_under(part, *patch);

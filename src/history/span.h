@@ -8,6 +8,7 @@
 #include <map>
 #include <mutex>
 
+#include "history/hold.h"
 #include "history/index.h"
 #include "history/layer.h"
 
@@ -23,6 +24,9 @@ struct Share {
 using Shares = std::map<VolumeId, Share>;
 void set_shares(proto::LayerHeader& header, const Shares& shares);
 
+// The numbers of overlays count as negative, so they come before every layer's.
+inline constexpr std::uint64_t kFirstOverlay = std::uint64_t{1} << 63;
+
 // The files of an undo log.
 struct UndoFolder {
   env::Disk& disk;
@@ -35,6 +39,8 @@ struct UndoFolder {
   std::string unswept(std::uint64_t first) const { return file("sweep-" + Layer::name_of(first)); }
   std::string mark() const { return file("whole"); }
   std::string pledge() const { return file("pledged"); }
+  // Its layer() is an overlay's content.
+  UndoFolder of_overlays() const { return {disk, file("regained")}; }
   // In the name of any of the first four.
   static std::optional<std::uint64_t> number_in(std::string_view name);
 };
@@ -104,8 +110,6 @@ class Span {
   std::shared_ptr<env::File> held_index_;
 };
 
-using Spans = std::vector<std::shared_ptr<Span>>;  // Oldest first.
-
 // Reads several spans as one, in which the oldest content counts. One thread at a time.
 class SpanReader {
  public:
@@ -113,14 +117,14 @@ class SpanReader {
   // Tiles `extent` in order, or its beginning, with up to `most` patches of each span. Only those
   // from the layer `from` on count.
   Result<std::vector<Patchwork::Part>> cover(Extent extent, std::size_t most,
-                                             std::uint64_t from = 0);
+                                             std::uint64_t from = kFirstOverlay);
 
  private:
   struct Cursor {
     std::shared_ptr<Span> span;
     std::optional<Index> index;
   };
-  std::map<std::uint64_t, Cursor> cursors_;  // By the first layer.
+  std::map<std::int64_t, Cursor> cursors_;  // By the first layer.
 };
 
 }  // namespace tidemark::history

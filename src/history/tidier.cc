@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "env/faults.h"
+#include "history/overlay.h"
 
 namespace tidemark::history {
 namespace {
@@ -29,6 +30,10 @@ Result<std::optional<std::uint64_t>> Tidier::step(bool only_frees) {
     std::exchange(thinning_, std::nullopt)->abandon();
   }
   if (sweep_ && sweep_->first() < oldest) sweep_.reset();
+  if (const std::uint64_t release = log_->last_release(); overlays_tidied_for_ != release) {
+    TRY(remove_unheld_overlays(*log_));
+    overlays_tidied_for_ = release;
+  }
   TRY(remove_files_before(oldest));
   if (!thinning_ && !sweep_) {
     const auto has_begun = begin_next(now, only_frees);

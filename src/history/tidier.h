@@ -27,6 +27,7 @@ class Tidier {
   std::shared_ptr<UndoLog> log_;
   std::vector<std::uint64_t> unswept_;
   std::uint64_t removed_before_ = 0;
+  std::optional<std::uint64_t> overlays_tidied_for_;  // A last_release().
   std::optional<Thinning> thinning_;
   std::optional<Sweep> sweep_;
   std::map<std::uint64_t, int> failures_;  // By a span's first layer.

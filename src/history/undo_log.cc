@@ -64,12 +64,16 @@ Held UndoLog::hold(Lsn lsn, Hold::Terms terms, proto::LayerHeader label) {
   return holds_.emplace_back(std::move(hold));
 }
 
-Held UndoLog::hold_like(const Hold& other, Hold::Terms terms) {
+Held UndoLog::hold_like(const Hold& other, Hold::Terms terms,
+                        const std::shared_ptr<Span>& overlay) {
   CHECK(terms.kind == Hold::Kind::kView || other.terms().kind != Hold::Kind::kView);
   CHECK(terms.only_lists || !other.terms().only_lists);
   std::erase_if(terms.volumes, [&](VolumeId volume) { return !other.has(volume); });
+  Spans overlays = other.overlays();
+  if (overlay) overlays.push_back(overlay);
   const std::scoped_lock lock(mutex_);
-  auto hold = std::make_shared<Hold>(other.lsn(), std::move(terms), other.layer());
+  auto hold =
+      std::make_shared<Hold>(other.lsn(), std::move(terms), other.layer(), std::move(overlays));
   if (other.has_ended_) {
     hold->ended_because_ = other.ended_because_;
     hold->has_ended_ = true;
@@ -80,7 +84,7 @@ Held UndoLog::hold_like(const Hold& other, Hold::Terms terms) {
   return holds_.emplace_back(std::move(hold));
 }
 
-Held UndoLog::hold_again(std::uint64_t layer, Hold::Terms terms) {
+Held UndoLog::hold_again(std::uint64_t layer, Hold::Terms terms, Spans overlays) {
   const Spans since = spans(layer);
   if (since.empty() || since.front()->first() != layer) return nullptr;
   std::erase_if(terms.volumes, [&](VolumeId volume) {
@@ -91,7 +95,8 @@ Held UndoLog::hold_again(std::uint64_t layer, Hold::Terms terms) {
   const Lsn lsn = lsn_of(since.front()->header());
   const std::scoped_lock lock(mutex_);
   ++version_;
-  return holds_.emplace_back(std::make_shared<Hold>(lsn, std::move(terms), layer));
+  return holds_.emplace_back(
+      std::make_shared<Hold>(lsn, std::move(terms), layer, std::move(overlays)));
 }
 
 void UndoLog::release(const Held& hold) {

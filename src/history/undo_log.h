@@ -47,11 +47,12 @@ class UndoLog {
 
   // Of a moment that the applier has not passed.
   Held hold(Lsn lsn, Hold::Terms terms, proto::LayerHeader label = {});
-  // Of the same moment, and of no more than `other` has. It has ended if that has.
-  Held hold_like(const Hold& other, Hold::Terms terms);
+  // Of the same moment, and of no more than `other` has. It has ended if that has. Any `overlay`
+  // comes on top of that one's.
+  Held hold_like(const Hold& other, Hold::Terms terms, const std::shared_ptr<Span>& overlay = {});
   // At a start: of the moment where that layer begins, and those volumes that are whole from there.
   // Null if there are none.
-  Held hold_again(std::uint64_t layer, Hold::Terms terms);
+  Held hold_again(std::uint64_t layer, Hold::Terms terms, Spans overlays = {});
   void release(const Held& hold);
 
   // --- For the recorder
