@@ -36,6 +36,8 @@ Status compare_volume(const Placed& before, const Placed& after, Change& change)
   if (volume.database != before.volume->database) {
     change.changes.push_back(
         fmt::format("put volume {} in database {}", volume.name, volume.database));
+    change.removals.push_back(fmt::format(
+        "stop database {} where it is mapped, to map its volumes anew", before.volume->database));
   }
   return {};
 }

@@ -146,7 +146,13 @@ Status Desk::describe_release(const proto::Request& order, proto::Report& report
   const auto links = read_devices_();
   TRY(links);
   for (const Device& device : links->devices) {
-    if (device.node == node_ && concerns(order, device.target)) report.add_mapped(device.name);
+    if (device.node != node_) continue;
+    // A reload may have put it in another database than its label names.
+    const config::Volume* volume = volume_of(device.name);
+    if (concerns(order, device.target) ||
+        (volume != nullptr && concerns(order, target_of(volume->database, false)))) {
+      report.add_mapped(device.name);
+    }
   }
   report.set_lacks_mapper(mappers_.empty());
   for (const auto& [caller, said] : mappers_) report.mutable_in_use()->MergeFrom(said.in_use());

@@ -36,15 +36,27 @@ std::string target_of(const std::string& database, bool is_drill) {
   return fmt::format("tidemark-{}@{}.target", is_drill ? "drill" : "database", database);
 }
 
+// A volume that has a device is listed with that.
+std::map<std::string, Mapper::Database> Mapper::by_target(const std::vector<Device>& devices,
+                                                          const proto::Report& report) {
+  std::map<std::string, Database> databases;
+  for (const Device& device : devices) databases[device.target].devices[device.name] = device;
+  for (const Volume& volume : report.volumes()) {
+    const std::string wanted = target_of(volume.database(), is_of_drill(volume.name()));
+    const auto device = std::ranges::find(devices, volume.name(), &Device::name);
+    const std::string& present = device == devices.end() ? wanted : device->target;
+    databases[present].volumes[volume.name()] = &volume;
+    if (present == wanted) continue;
+    databases[present].successors.insert(wanted);
+    databases[wanted].awaits_a_device = true;
+  }
+  return databases;
+}
+
 Status Mapper::follow(const proto::Report& report) {
   const auto devices = devices_.list();
   TRY(devices);
-  std::map<std::string, Database> databases;
-  for (const Device& device : *devices) databases[device.target].devices[device.name] = device;
-  for (const Volume& volume : report.volumes()) {
-    databases[target_of(volume.database(), is_of_drill(volume.name()))].volumes[volume.name()] =
-        &volume;
-  }
+  std::map<std::string, Database> databases = by_target(*devices, report);
 
   OwedStarts owed;
   for (const auto& [target, database] : databases) {
@@ -55,13 +67,18 @@ Status Mapper::follow(const proto::Report& report) {
   in_use_.clear();
   std::set<std::string> chosen;
   for (const std::string& name : report.released_databases()) chosen.insert(target_of(name, false));
-  auto is_released = [&](const std::string& target) {
+  auto is_chosen = [&](const std::string& target) {
     return report.is_released() || chosen.contains(target);
   };
-  std::erase_if(released_, std::not_fn(is_released));
+  std::erase_if(released_, [&](const std::string& target) {
+    return !is_chosen(target) &&
+           (!databases.contains(target) || databases.at(target).successors.empty());
+  });
   std::vector<std::string> to_start;
   for (auto& [target, database] : databases) {
-    const auto is_whole = follow(target, database, is_released(target));
+    const bool is_released =
+        is_chosen(target) || std::ranges::any_of(database.successors, is_chosen);
+    const auto is_whole = follow(target, database, is_released);
     if (!is_whole) outcome = std::unexpected(is_whole.error());
     if (is_whole.value_or(false) && owed_[target]) to_start.push_back(target);
   }
@@ -77,14 +94,14 @@ Status Mapper::follow(const proto::Report& report) {
 Result<bool> Mapper::follow(const std::string& target, Database& database, bool is_released) {
   TRY(remove_what_ended(database));
   TRY(keep_connected(database));  // A stopping engine still writes.
-  if (is_released) {
-    TRY(release(target, database));
+  if (is_released || !database.successors.empty()) {
+    TRY(release(target, database, is_released));
     return false;
   }
   for (const auto& [name, device] : database.devices) TRY(devices_.keep(device));
   TRY(grow(database));
   if (targets_.is_stopping(target)) return false;
-  bool is_whole = !database.volumes.empty();
+  bool is_whole = !database.volumes.empty() && !database.awaits_a_device;
   for (const auto& [name, volume] : database.volumes) {
     is_whole &= !volume->export_name().empty();
     if (volume->export_name().empty() || database.devices.contains(name)) continue;
@@ -135,17 +152,18 @@ Status Mapper::grow(const Database& database) {
   return {};
 }
 
-Status Mapper::release(const std::string& target, const Database& database) {
+Status Mapper::release(const std::string& target, const Database& database, bool is_ordered) {
   if (!released_.contains(target)) {
     TRY(stop(target));
     released_.insert(target);
-    log_.info("stopping {} and unmapping its devices, as a command asks", target);
+    log_.info("stopping {} and unmapping its devices, as {}", target,
+              is_ordered ? "a command asks" : "a volume has gone to another database");
   }
   if (targets_.is_stopping(target)) return {};
   for (const auto& [name, device] : database.devices) {
     const auto released = devices_.release(device);
     TRY(released);
-    if (released == Released::kInUse) in_use_.push_back(name);
+    if (released == Released::kInUse && is_ordered) in_use_.push_back(name);
   }
   return {};
 }

@@ -4,6 +4,9 @@
 // when every volume of its database is mapped. A database that has lost a device is mapped again
 // only after its target has stopped. A target that the operator has stopped stays so for as long as
 // this node serves its database. With no report nothing is done, so the devices wait.
+//
+// A device cannot change its target. If its volume goes to another database, the old target is
+// stopped, and the device is mapped anew once nobody uses it.
 #pragma once
 
 #include <map>
@@ -31,14 +34,18 @@ class Mapper {
   struct Database {
     std::map<std::string, const proto::Volume*> volumes;
     std::map<std::string, Device> devices;
+    std::set<std::string> successors;  // The targets to which some of its volumes now belong.
+    bool awaits_a_device = false;      // That still has another target.
   };
 
+  static std::map<std::string, Database> by_target(const std::vector<Device>& devices,
+                                                   const proto::Report& report);
   Result<bool> follow(const std::string& target, Database& database, bool is_released);
   Status remove_what_ended(Database& database);
   Status end(const Device& device, std::string_view reason);
   Status keep_connected(const Database& database);
   Status grow(const Database& database);
-  Status release(const std::string& target, const Database& database);
+  Status release(const std::string& target, const Database& database, bool is_ordered);
   Status stop(const std::string& target, bool is_drill = false);
   Status note(OwedStarts owed);
 

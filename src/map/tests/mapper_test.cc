@@ -178,6 +178,40 @@ TEST_F(Mapping, AMoveStopsOnlyItsDatabasesAndOneThatStaysStartsAgain) {
   EXPECT_THAT(follow(), ElementsAre("add a.data", "add a.log", "start " + target));
 }
 
+TEST_F(Mapping, AVolumeThatChangesItsDatabaseKeepsItsDeviceUntilNobodyUsesIt) {
+  mounted = {"a.data", "a.log"};
+  for (auto& [name, volume] : volumes) volume.set_database("b");
+  EXPECT_THAT(follow(), ElementsAre("stop " + target));
+  stopping.clear();
+  mounted = {"a.log"};
+  EXPECT_THAT(follow(), ElementsAre("remove a.data"));
+  volumes["a.log"].clear_connection();
+  EXPECT_THAT(follow(), ElementsAre("reconnect a.log", "add a.data"));
+  EXPECT_THAT(mapper->in_use(), IsEmpty());
+  mounted.clear();
+  EXPECT_THAT(follow(), ElementsAre("remove a.log"));
+  EXPECT_THAT(follow(), ElementsAre("add a.log", "start tidemark-database@b.target"));
+}
+
+TEST_F(Mapping, ADatabaseThatHasGivenUpAVolumeStartsAgain) {
+  volumes["a.log"].set_database("b");
+  EXPECT_THAT(follow(), ElementsAre("stop " + target));
+  stopping.clear();
+  EXPECT_THAT(follow(), ElementsAre("remove a.data", "remove a.log"));
+  EXPECT_THAT(follow(), ElementsAre("add a.data", "add a.log", "start " + target,
+                                    "start tidemark-database@b.target"));
+}
+
+TEST_F(Mapping, AMoveOfTheNewDatabaseNamesADeviceThatTheOldOneStillHas) {
+  mounted = {"a.log"};
+  volumes["a.log"].set_database("b");
+  released_database = "b";
+  follow();
+  stopping.clear();
+  follow();
+  EXPECT_THAT(mapper->in_use(), ElementsAre("a.log"));
+}
+
 TEST_F(Mapping, AGrowthThatBrokeRestartsTheDatabase) {
   volumes["a.data"].set_size(2 * kMiB);
   growth = Grown::kBroken;
