@@ -155,6 +155,7 @@ wire::SiteRecord Coordinator::wanted_record() {
   }
   if (role != wire::Role::kStandby) return next;
   next = next_at_standby(next, offers);
+  wire::remember_detached(record_, members_.shards, next);
   wire::settle_images(record_, members_.databases, next);
   return next;
 }

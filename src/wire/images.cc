@@ -1,6 +1,7 @@
 #include "wire/images.h"
 
 #include <algorithm>
+#include <map>
 #include <utility>
 
 #include "base/rules.h"
@@ -104,6 +105,14 @@ std::uint64_t last_cut_of(const SiteRecord& record, ShardId shard) {
                                                                    : record.committed().number();
 }
 
+std::uint64_t last_commit_with(const SiteRecord& record, std::string_view shard) {
+  const ShardId id = shard_id(shard);
+  if (is_member(record, shard) || is_left_behind(record, id)) return last_cut_of(record, id);
+  const auto& detached = record.members().detached_after();
+  const auto found = detached.find(std::to_underlying(id));
+  return found == detached.end() ? 0 : found->second;
+}
+
 SiteRecord as_whole(SiteRecord record) {
   if (!has_two_images(record)) return record;
   Members& members = *record.mutable_members();
@@ -153,6 +162,22 @@ void give_up_on(SiteRecord& record, ShardId shard) {
   erase_if(*record.mutable_members()->mutable_whole()->mutable_left_behind(),
            [&](auto id) { return id == std::to_underlying(shard); });
   raise_version(record);
+}
+
+void remember_detached(const SiteRecord& before, const std::set<std::string>& shards,
+                       SiteRecord& next) {
+  std::map<std::uint64_t, std::uint64_t> wanted;
+  for (const std::string& shard : shards) {
+    if (is_member(next, shard) || is_left_behind(next, shard_id(shard))) continue;
+    const std::uint64_t last = last_commit_with(before, shard);
+    if (last != 0 && rule_holds("remember-a-detached-shards-cut")) {
+      wanted[std::to_underlying(shard_id(shard))] = last;
+    }
+  }
+  const auto& noted = next.members().detached_after();
+  if (wanted == decltype(wanted)(noted.begin(), noted.end())) return;
+  *next.mutable_members()->mutable_detached_after() = {wanted.begin(), wanted.end()};
+  raise_version(next);
 }
 
 void settle_images(const SiteRecord& before, const std::vector<Database>& databases,

@@ -25,6 +25,8 @@ bool lists(const Parting& parting, VolumeId volume);
 bool is_left_behind(const SiteRecord& record, ShardId shard);
 // No later commit has covered the shard.
 std::uint64_t last_cut_of(const SiteRecord& record, ShardId shard);
+// The last commit of this epoch that the record knows to have covered the shard, or zero.
+std::uint64_t last_commit_with(const SiteRecord& record, std::string_view shard);
 // The record as if the whole image were the only one.
 SiteRecord as_whole(SiteRecord record);
 
@@ -34,11 +36,14 @@ std::vector<Parting> cuts_to_keep(const SiteRecord& record);
 // Those that the promotion which began `epoch` goes back to, newest first.
 std::vector<Parting> cuts_to_return_to(const Epoch& epoch);
 
-// These two raise the members' version if they change anything.
+// These three raise the members' version if they change anything.
 // Call it just before the commit that lacks the shard.
 void leave_behind(SiteRecord& record, ShardId shard);
 // The whole image no longer waits for the shard.
 void give_up_on(SiteRecord& record, ShardId shard);
+// Notes in `next` the last commit of each of the config's `shards` that neither image has.
+void remember_detached(const SiteRecord& before, const std::set<std::string>& shards,
+                       SiteRecord& next);
 // Brings the whole image and the partings of `next` in line with its members.
 void settle_images(const SiteRecord& before, const std::vector<Database>& databases,
                    SiteRecord& next);
