@@ -25,6 +25,13 @@ bool is_late(const proto::Request& order, const wire::SiteRecord& record, const 
          has_passed(record, order.enter());
 }
 
+std::set<std::string> lacking_voters(const config::Config& config, const std::string& site,
+                                     Answers answers) {
+  for (auto& [node, answer] : answers.nodes) answer.mutable_vote()->set_is_granted(true);
+  const Ballot::Turnout turnout = Ballot(config, site, {}, answers).turnout();
+  return turnout.has_whole_shard ? std::set<std::string>{} : turnout.absent;
+}
+
 Ballot::Ballot(const config::Config& config, const std::string& site,
                const std::set<std::string>& excused, const Answers& answers)
     : config_(config), site_(site), excused_(excused), answers_(answers) {}
@@ -65,10 +72,9 @@ std::optional<std::uint64_t> Ballot::outbid_by() const {
   return highest;
 }
 
-Status Ballot::check_quorum(bool without_etcd) const {
-  std::set<std::string> absent;
-  std::vector<std::string> uncovered;
-  bool has_whole_shard = false;
+Ballot::Turnout Ballot::turnout() const {
+  Turnout turnout;
+  auto& [absent, uncovered, has_whole_shard] = turnout;
   for (const auto& [name, shard] : config_.shards) {
     if (!wire::is_member(answers_.highest, name)) continue;
     bool is_covered = false;
@@ -83,19 +89,24 @@ Status Ballot::check_quorum(bool without_etcd) const {
     if (!is_covered) uncovered.push_back(name);
     has_whole_shard |= is_whole;
   }
+  return turnout;
+}
+
+Status Ballot::check_quorum(std::string_view etcd_doubt) const {
+  const auto [absent, uncovered, has_whole_shard] = turnout();
   if (!uncovered.empty() && rule_holds("promote-only-with-every-shard")) {
     return fail("no node that holds the cut of {} has stored the promotion: run this again{}",
                 name_a_few(uncovered), describe(absent));
   }
-  if (!without_etcd || has_whole_shard || absent.empty() ||
+  if (etcd_doubt.empty() || has_whole_shard || absent.empty() ||
       !rule_holds("promotions-share-a-node")) {
     return {};
   }
   return fail(
-      "without etcd, only the nodes below can tell whether an earlier promotion took effect. Start "
+      "{}, only the nodes below can tell whether an earlier promotion took effect. Start "
       "them and run this again. If there was none, or a node is gone for good, add --without-node "
       "NAME{}",
-      describe(absent));
+      etcd_doubt, describe(absent));
 }
 
 Result<std::optional<proto::Proposal>> Ballot::binding_proposal(

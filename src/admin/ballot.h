@@ -2,7 +2,8 @@
 // nodes durably promise, and then accept, as in Paxos, before anyone acts.
 //
 // Every quorum has a copy of each shard. One without etcd also has all the copies of some shard, so
-// it shares a node with every other quorum. etcd itself decides between two that both use it.
+// it shares a node with every other quorum. etcd itself decides between two that both use it,
+// unless it has lost writes since: a run then needs the larger quorum too.
 #pragma once
 
 #include <set>
@@ -17,6 +18,10 @@ bool has_passed(const wire::SiteRecord& record, const wire::Epoch& epoch);
 // It would promote `site` at a cut that commits have passed since its sender last looked.
 bool is_late(const proto::Request& order, const wire::SiteRecord& record, const std::string& site);
 
+// The nodes that the larger quorum would lack, if all that have answered voted.
+std::set<std::string> lacking_voters(const config::Config& config, const std::string& site,
+                                     Answers answers);
+
 // The nodes' answers to one proposal.
 class Ballot {
  public:
@@ -26,7 +31,15 @@ class Ballot {
 
   // The highest number that a node has promised to another run, if one refused for that.
   std::optional<std::uint64_t> outbid_by() const;
-  Status check_quorum(bool without_etcd) const;
+  // `etcd_doubt`: why etcd cannot rule an earlier promotion out. Empty if it can.
+  Status check_quorum(std::string_view etcd_doubt) const;
+
+  struct Turnout {
+    std::set<std::string> absent;
+    std::vector<std::string> uncovered_shards;
+    bool has_whole_shard = false;
+  };
+  Turnout turnout() const;
   // An earlier run's proposal that may be in force, and so must be made again. Fails if only an
   // absent node could tell or serve. `record` is the highest that etcd or a node has.
   Result<std::optional<proto::Proposal>> binding_proposal(const wire::SiteRecord& record) const;

@@ -75,6 +75,8 @@ class Promotion {
 
  private:
   void read_record(void (Promotion::*then)());
+  void note_records(const Answers& answers);
+  std::string_view etcd_doubt() const;
   void give_up_on_etcd(const Error& error);
   void inspect();
   Status check_begun(const wire::Epoch& epoch, const Answers& answers) const;
@@ -118,7 +120,9 @@ class Promotion {
   std::vector<std::string> absent_shards_;
   std::set<std::string> whole_volumes_;
   std::optional<Result<wire::Epoch>> outcome_;
-  site::StoredRecord stored_;  // As last read.
+  site::StoredRecord stored_;             // As last read.
+  wire::SiteRecord held_;                 // The highest that a node has said it has.
+  bool may_etcd_have_forgotten_ = false;  // By `held_` as it was before that read.
   std::uint64_t ballot_ = 0;
   int etcd_failures_ = 0;
   int choices_ = 0;

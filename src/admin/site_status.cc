@@ -9,6 +9,7 @@
 #include <set>
 
 #include "admin/added_since.h"
+#include "admin/ballot.h"
 #include "admin/best_copies.h"
 #include "admin/block_health.h"
 #include "admin/grouped.h"
@@ -289,6 +290,17 @@ void doubt_unconfirmed_disks(const Answers& answers, SiteStatus& status) {
       {kEtcdDown, "no node has heard from etcd since it started, so the image may be an old one"});
 }
 
+void doubt_refilled_etcd(const config::Config& config, const Answers& answers, SiteStatus& status) {
+  if (!wire::is_refilled(answers.highest) || !status.fitness.obstacle.empty()) return;
+  const std::set<std::string> lacking = lacking_voters(config, status.site, answers);
+  if (lacking.empty()) return;
+  status.fitness.obstacle =
+      fmt::format("its etcd was emptied or put back, and only {} can rule out an earlier promotion",
+                  name_a_few({lacking.begin(), lacking.end()}));
+  status.fitness.obstacle_code = kEtcdDegraded;
+  status.problems.push_back({kEtcdDegraded, status.fitness.obstacle});
+}
+
 bool takes_writes(const Shard& shard) {
   return shard.phase() == Shard::SERVING && !shard.holds_writes();
 }
@@ -514,6 +526,7 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
          fmt::format("only an older image can be promoted: see `tidemark promote --image {}`",
                      option_for(*status.older_image))});
   }
+  if (status.has_image) doubt_refilled_etcd(config, answers, status);
   status.is_promotable = status.has_image && status.fitness.obstacle.empty();
   if (status.has_image) doubt_unconfirmed_disks(answers, status);
   if (is_standby) doubt_verdict(copies, answers, status);

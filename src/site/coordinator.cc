@@ -103,8 +103,25 @@ void Coordinator::dismiss(wire::ShardId shard) {
   decide_soon();
 }
 
+void Coordinator::settle_refills(wire::SiteRecord& next) const {
+  const wire::SiteRecord& stored = stored_.value();
+  // A record that enters an epoch or a rejoin counts from zero.
+  const bool would_drop_the_mark = wire::is_refilled(stored) && !wire::is_refilled(record_);
+  if (would_drop_the_mark || wire::has_forgotten(stored, record_)) return wire::note_refill(next);
+  if (!wire::is_refilled(record_)) return;
+  std::set<std::string> unheard = members_.nodes;
+  for (const auto& [caller, report] : reports_) {
+    if (report.record().refills() == record_.refills() &&
+        report.record().epoch().number() == record_.epoch().number()) {
+      unheard.erase(callers_.peer(caller).name);
+    }
+  }
+  if (unheard.empty()) next.set_refills(record_.refills() + 1);
+}
+
 wire::SiteRecord Coordinator::wanted_record() {
   wire::SiteRecord next = record_;
+  settle_refills(next);
   const wire::Role role = wire::role_of(record_, members_.site);
   if (role == wire::Role::kDeposed) return next;
   if (next.members().version() == 0) {

@@ -1,7 +1,8 @@
 // The leader's keeping of the site record: commits cuts by compare-and-swap, and tells every node.
 //
 // Invariant: a record is announced only after etcd or a node has had it. A promotion changes the
-// same key, so no commit can follow it. If etcd has gone backwards, it is raised again.
+// same key, so no commit can follow it. If etcd has gone backwards, it is raised again, and
+// marked as refilled until every node has reported that mark.
 #pragma once
 
 #include <map>
@@ -60,6 +61,7 @@ class Coordinator {
   void decide_soon();
   void decide();
   wire::SiteRecord wanted_record();
+  void settle_refills(wire::SiteRecord& next) const;
   bool is_the_last(const wire::SiteRecord& record, wire::ShardId shard) const;
   wire::SiteRecord next_at_standby(const wire::SiteRecord& record, const Offers& offers);
   wire::SiteRecord next_given_room(const wire::SiteRecord& record, const Offers& offers);

@@ -93,6 +93,7 @@ void Membership::on_announcement(const env::Message& message) {
   thaw_for(*record);
   if (is_kept_out(*record)) return;
   const bool is_news = !std::exchange(is_informed_, true);
+  if (record->refills() != record_.refills()) offers_changed();  // The leader waits to hear it.
   if (wire::raise(record_, *record) || is_news) events_.on_record();
 }
 

@@ -106,6 +106,8 @@ bool raise(SiteRecord& record, const SiteRecord& other) {
     *record.mutable_members() = other.members();
   }
   if (higher_floor) record.set_floor(other.floor());
+  const bool more_refills = other.refills() > record.refills();
+  if (more_refills) record.set_refills(other.refills());
   const bool new_standby = rejoin_of(other) > rejoin_of(record);
   if (new_standby) {
     record.set_has_standby(true);
@@ -118,7 +120,7 @@ bool raise(SiteRecord& record, const SiteRecord& other) {
     new_heir = true;
   }
   const bool new_move = other.has_epoch() && add_moves_of(*record.mutable_epoch(), other.epoch());
-  return later_cut || higher_floor || new_standby || new_heir || new_move;
+  return later_cut || higher_floor || more_refills || new_standby || new_heir || new_move;
 }
 
 bool changes_epoch(const SiteRecord& record, const SiteRecord& other) {
@@ -128,9 +130,18 @@ bool changes_epoch(const SiteRecord& record, const SiteRecord& other) {
 
 bool same(const SiteRecord& a, const SiteRecord& b) {
   return stage(a) == stage(b) && std::is_eq(compare_commits(a, b)) && a.floor() == b.floor() &&
-         rejoin_of(a) == rejoin_of(b) && !lacks_heirs_of(a.epoch(), b.epoch()) &&
-         !lacks_heirs_of(b.epoch(), a.epoch()) && !lacks_moves_of(a.epoch(), b.epoch()) &&
-         !lacks_moves_of(b.epoch(), a.epoch());
+         a.refills() == b.refills() && rejoin_of(a) == rejoin_of(b) &&
+         !lacks_heirs_of(a.epoch(), b.epoch()) && !lacks_heirs_of(b.epoch(), a.epoch()) &&
+         !lacks_moves_of(a.epoch(), b.epoch()) && !lacks_moves_of(b.epoch(), a.epoch());
+}
+
+// Nodes hear of an epoch or a rejoin before etcd does, but of commits and members only from it.
+bool has_forgotten(const SiteRecord& stored, const SiteRecord& known) {
+  if (stage(known) < stage(stored) || !rule_holds("a-refilled-etcd-proves-nothing")) return false;
+  if (stage(known) == stage(stored)) {
+    return std::is_gt(compare_commits(known, stored)) || known.refills() > stored.refills();
+  }
+  return known.members().version() != 0 || (!stored.has_epoch() && known.epoch().number() > 1);
 }
 
 std::uint64_t lowest_live_number(const SiteRecord& record) {

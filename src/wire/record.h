@@ -36,6 +36,12 @@ bool raise(SiteRecord& record, const SiteRecord& other);
 bool changes_epoch(const SiteRecord& record, const SiteRecord& other);
 bool same(const SiteRecord& a, const SiteRecord& b);
 
+// Whether `known` has something that came from etcd, and that `stored`, as read since, lacks.
+bool has_forgotten(const SiteRecord& stored, const SiteRecord& known);
+// etcd has lost writes, and some node may know of a promotion that was among them.
+inline bool is_refilled(const SiteRecord& record) { return record.refills() % 2 == 1; }
+inline void note_refill(SiteRecord& record) { record.set_refills((record.refills() + 1) | 1U); }
+
 // The lowest number of a cut that may still be committed.
 std::uint64_t lowest_live_number(const SiteRecord& record);
 

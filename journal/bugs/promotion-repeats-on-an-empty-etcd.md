@@ -1,0 +1,20 @@
+# A second promotion on an empty etcd dropped all that the first had answered (K19)
+
+**Found by** the tester of known bugs. The manual had it as an assumption, and advised an empty etcd all the same.
+
+**How it showed.** West was promoted while one of its two nodes was down, and took writes. Then etcd was started empty, with only that node. `promote --yes`
+began the same epoch again, on the old data.
+
+**Cause.** The leader refilled etcd from its own disk, and the result passed for proof that there had been no promotion.
+
+**Fix.** The swap that refills an etcd marks the record. The mark goes once every node has reported it, and so has shown its epoch. While it stands, or while etcd is behind
+a node, `promote` needs the quorum of `--without-etcd`, and `status` says that the site cannot be promoted, and names the nodes.
+
+**Rejected.** The larger quorum for every promotion: a site of two could not be promoted with one node down, which the manual promises. Ending the mark once all copies of one
+shard are heard: such a node may have voted for a promotion that only others entered, and a report does not show votes.
+
+**Cost.** After etcd was emptied while one of two standby nodes is away, `promote` needs `--without-node`.
+
+**Left.** A backup of etcd from after the answering nodes went down, and before the promotion, looks like an etcd that lost nothing. It is in [the list](open.md).
+
+**Tests.** `ForgetfulEtcd.*`, for an emptied etcd and an old backup.
