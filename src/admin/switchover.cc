@@ -312,10 +312,21 @@ void Switchover::rejoin(std::uint64_t epoch) {
 void Switchover::await_standby() {
   source_.ask({}, kPatience, [this](const Answers& answers) {
     const SiteStatus standby = summarize(config_, old_site_, answers);
-    if (standby.is_promotable) return finish({});
+    if (standby.is_promotable) return await_protection();
     if (env_.clock.steady() < give_up_at_) return again(kDrainPoll, &Switchover::await_standby);
     events_.on_step(fmt::format("Site {} is not promotable yet{}", old_site_, causes_of(standby)));
     finish({});
+  });
+}
+
+// Until the new source has heard of that commit, it hands no shard over.
+void Switchover::await_protection() {
+  standby_.ask({}, kPatience, [this](const Answers& answers) {
+    const bool has_heard = std::ranges::none_of(answers.nodes, [this](const auto& entry) {
+      return wire::feeds_second_copies(entry.second.record(), site_);
+    });
+    if (has_heard || env_.clock.steady() >= give_up_at_) return finish({});
+    again(kDrainPoll, &Switchover::await_protection);
   });
 }
 

@@ -56,6 +56,7 @@ class Switchover {
   void hand_over(const wire::Epoch& epoch);
   void rejoin(std::uint64_t epoch);
   void await_standby();
+  void await_protection();
   void call_off(const Status& outcome);
   void outrun_swaps(const Status& outcome);
   void resume_unless_promoted(const Status& outcome, const Result<site::StoredRecord>& stored);
