@@ -54,6 +54,7 @@ released: configured
 	-test -x $(BUILD)/release-0.1.0/bin/tidemark || tools/build-release 9aac231 $(BUILD)/release-0.1.0
 	-test -x $(BUILD)/release-format-2/bin/tidemark || \
 	  tools/build-release 493d7fa $(BUILD)/release-format-2
+	-test -x $(BUILD)/release-0.2.0/bin/tidemark || tools/build-release 5491986c $(BUILD)/release-0.2.0
 
 test-system: everything released
 	@tools/install-packages lab package test
