@@ -51,7 +51,7 @@ TEST_P(ForgetfulEtcd, ASecondPromotionWaitsForTheNodeThatServedTheFirst) {
   ASSERT_NO_FATAL_FAILURE(expect_to_need_west_0());
   cluster.hosts().start("west-0");
   cluster.run_for(5s);
-  EXPECT_OK(cluster.promote("west"));
+  EXPECT_EQ(cluster.hosts().node("west-1")->record().epoch().owners().at("s0"), "west-0");
 }
 
 TEST_P(ForgetfulEtcd, ItWaitsEvenBeforeALeaderHasRefilledEtcd) {
