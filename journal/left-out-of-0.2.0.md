@@ -4,13 +4,14 @@ None of these had passed the whole test suite, so none is in the product. The pa
 Apply `witness.patch` first: it has fields that the others need. They were written side by side, and conflict in the simulator.
 The last runs in [the promise checks](promise-checks.md) that name these features were of the patched builds.
 
+Two more patches, with fixes of handovers, restores and rollbacks, were merged after the release.
+
 | Patch | What it does | What is open |
 |---|---|---|
 | `witness`, `witness-sweep` | A third etcd, and automatic promotion | 600 seeds passed with a witness alone. With automatic promotion 8 of 1,500 failed, and in seed 101380 both sites answered. Six are not traced. |
-| `handover-and-restore-fixes` | Mends O7 in part, and what the sweep below found | No system test ran. |
-| `rollback-fixes` | Pins a rollback's snapshots, refuses half of one, and speeds up drills | Three of 300 seeds with rollbacks fail, and one of those is not traced. |
+| `faster-drills` | A second thread that reads a drill beside the applier | It missed its targets. |
 | `move-to-any-node` | `move --to` a third node | Seed 181 with moves fails. By reading, one race might give two owners. |
 
 ## The sweep
 
-Of the 20,000 seeds from 71000001, 15 failed on commit fbefb49. Five were traced to the product and ten to the simulator. The second patch has each cause.
+Of the 20,000 seeds from 71000001, 15 failed on commit fbefb49. Five were traced to the product and ten to the simulator. [Their record](bugs/seeds-from-71000001.md) has each cause.
