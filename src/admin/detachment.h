@@ -12,11 +12,11 @@ using OnPlan = std::function<void(const std::vector<std::string>& chosen)>;
 Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed,
               const OnPlan& on_plan = {});
 
-// Releases the volumes of these databases that an unfinished carry-back holds.
+// Releases the volumes of these databases that an unfinished carry-back or rollback holds.
 using EndCarryBacks = std::function<Status(const SiteStatus&, const std::vector<std::string>&)>;
 
 // No `databases`: all that `site`, a source, withholds. A database is attached whole or not at all.
-// One that a carry-back has left part old and part new is refused, unless it `takes_a_mix`.
+// One that was left part old and part new is refused, unless it `takes_a_mix`.
 Status attach(Desk& desk, const std::string& site, const std::vector<std::string>& databases,
               bool is_confirmed, bool takes_a_mix = false,
               const EndCarryBacks& end_carry_backs = {}, const OnPlan& on_plan = {});

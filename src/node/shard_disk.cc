@@ -131,6 +131,7 @@ Status ShardDisk::adopt(Result<Opened> opened) {
     TRY(wire::check_format("its state", state_.format(), kStateFormat));
   }
   state_.set_format(kStateFormat);
+  move_rollbacks_into_layout(state_);
   store_ = std::move(store);
   // Whoever finds the disk current, or is told to overwrite it, releases them.
   if (state_.served_epoch() != 0 || (state_.has_record() && !has_been_in_step_)) {

@@ -228,6 +228,16 @@ Sources ask_sources(env::Env env, const admin::Desk::Await& await, const config:
   return sources;
 }
 
+Status abandon_as_a_mix(const admin::Desk::Await& await, Source& source,
+                        const std::string& volume) {
+  restore::proto::Request order;
+  order.mutable_abandon()->set_epoch(source.standing.epoch());
+  order.mutable_abandon()->add_volumes(volume);
+  order.mutable_abandon()->set_takes_a_mix(true);
+  TRY(ask(await, *source.line, order));
+  return {};
+}
+
 // Takes in all that has crossed whole, since the old source may be gone. What that replaces was set
 // aside before any volume was committed.
 Status end_as_a_mix(const admin::Desk::Await& await, const config::Config& config, Sources& sources,
@@ -240,6 +250,10 @@ Status end_as_a_mix(const admin::Desk::Await& await, const config::Config& confi
       const restore::Standing& standing = source.standing;
       if (standing.phase() != restore::Standing::SERVING) return fail("{} does not serve", name);
       if (std::ranges::count(standing.half_restored(), volume.name) == 0) continue;
+      if (restore::is_held_by_a_rollback(standing, volume.name)) {
+        TRY(abandon_as_a_mix(await, source, volume.name));
+        continue;
+      }
       held.emplace_back(&source, volume.name);
       if (standing.committed().contains(volume.name))
         marks.insert(standing.committed().at(volume.name));
@@ -258,11 +272,7 @@ Status end_as_a_mix(const admin::Desk::Await& await, const config::Config& confi
       TRY(take_step(await, epoch, one, Carry::INSTALL, /*takes_a_mix=*/true));
       continue;
     }
-    restore::proto::Request order;
-    order.mutable_abandon()->set_epoch(epoch);
-    order.mutable_abandon()->add_volumes(volume);
-    order.mutable_abandon()->set_takes_a_mix(true);
-    TRY(ask(await, *source->line, order));
+    TRY(abandon_as_a_mix(await, *source, volume));
   }
   return {};
 }

@@ -1,6 +1,7 @@
 // Constants that the nodes and the command line share.
 #pragma once
 
+#include <algorithm>
 #include <string>
 
 #include "base/ids.h"
@@ -11,10 +12,18 @@ namespace tidemark::restore {
 
 using proto::Standing;
 
-inline constexpr std::uint32_t kVersion = 3;
+inline constexpr std::uint32_t kVersion = 4;
 // Of a disk, which a carry-back leaves to the volumes that serve.
 inline constexpr std::uint64_t kSpareBytes = 16 * kMiB;
 
 inline std::string service_of(const std::string& shard) { return "restore/" + shard; }
+
+// Or else a restore or a carry-back does, or nothing.
+inline bool is_held_by_a_rollback(const Standing& standing, const std::string& volume) {
+  const auto rollback = standing.rollbacks().find(volume);
+  return rollback != standing.rollbacks().end() && !rollback->second.to().empty() &&
+         std::ranges::count(standing.half_restored(), volume) > 0 &&
+         !standing.committed().contains(volume);
+}
 
 }  // namespace tidemark::restore

@@ -14,7 +14,13 @@ inline std::uint64_t size_of(const proto::Volume& volume) {
 inline bool is_being_restored(const proto::Volume& volume) {
   return !volume.restores().empty() && !volume.restores().rbegin()->has_until();
 }
+const proto::Volume::Restore* restore_at(const proto::Volume& volume, Lsn lsn);  // Or null.
 bool is_half_restored_at(const proto::Volume& volume, Lsn lsn);
+// Or else a lost disk's restore has taken it back, and may have left earlier cuts torn.
+bool is_whole_between_restores(const proto::Volume& volume);
+// Call before a withheld volume is attached or rewritten. A layout overtakes the backlog, so the
+// cuts before `until` must go on showing the volume as withheld, and as mixed if it is.
+void note_withheld_until(proto::Volume& volume, Lsn until);
 // Null if there is none.
 const proto::Volume* find_volume(const proto::Layout& layout, const std::string& name);
 bool same(const proto::Layout& a, const proto::Layout& b);

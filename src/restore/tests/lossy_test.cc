@@ -280,11 +280,19 @@ class Interrupted : public Lossy {
     EXPECT_TRUE(is_served("s2.log"));
     EXPECT_FALSE(is_served("s2.data"));
     EXPECT_TRUE(is_served("s2.data@stale"));
+    expect_attach_to_refuse("west");
+  }
+  void expect_attach_to_refuse(const std::string& site) {
+    admin::Desk attaching = rig.cluster().desk();
+    const Status attached = admin::attach(attaching, site, {"split"}, true);
+    ASSERT_FALSE(attached);
+    EXPECT_THAT(attached.error().message, HasSubstr("a restore took only part of it back"));
   }
   void expect_attach_to_serve_the_database() {
     EXPECT_THAT(desk.look("east").coverage.withheld_volumes, ElementsAre("s1.log", "s2.data"));
+    expect_attach_to_refuse("east");
     EXPECT_FALSE(rig.open("s2.data"));
-    ASSERT_OK(admin::attach(desk, "east", {"split"}, true));
+    ASSERT_OK(admin::attach(desk, "east", {"split"}, true, /*takes_a_mix=*/true));
     EXPECT_OK(rig.await_equal_sites());
     EXPECT_THAT(desk.look("east").problems, testing::IsEmpty());
   }

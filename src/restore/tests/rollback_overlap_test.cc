@@ -1,0 +1,235 @@
+// A rollback meets another command, or a change that came after its point or its plan.
+#include <gmock/gmock.h>
+
+#include "history/site_drill.h"
+#include "restore/tests/damaged.h"
+
+namespace tidemark::restore {
+namespace {
+
+using testing::HasSubstr;
+
+void keep_points(config::Config& config) {
+  config.history.window = 100s;
+  config.history.interval = 200ms;
+}
+
+std::set<std::uint64_t> cuts_of(Damaged& rig, const std::string& site) {
+  admin::Desk desk = rig.cluster().desk();
+  history::SiteDrill drill(desk.env(), desk.config(), site);
+  std::set<std::uint64_t> cuts;
+  for (const auto status =
+           desk.await<history::DrillStatus>([&](const auto& done) { drill.inspect(done); });
+       const auto& point : status.points) {
+    cuts.insert(point.cut().number());
+  }
+  return cuts;
+}
+
+Status add_index(Damaged& rig, const std::string& shard, std::uint64_t size = 256 * kKiB) {
+  return rig.reload([&](config::Config& file) {
+    file.shards.at(shard).volumes.push_back({shard + ".index", size, "split"});
+  });
+}
+
+Status promote_without_the_database(Damaged& rig) {
+  rig.cluster().oracle().expect_handover(true);
+  admin::Desk desk = rig.cluster().desk();
+  std::optional<admin::Promotion> promotion;
+  TRY(desk.await<Result<wire::Epoch>>([&](const auto& done) {
+    promotion.emplace(rig.cluster().console("west").env(), desk.config(),
+                      admin::PromotionOptions{.site = "west", .lacking_volumes = {"s1.log"}},
+                      admin::Promotion::Events{[](const auto&) { return true; }, done});
+  }));
+  rig.run_for(2s);
+  return rig.read("west") ? fail("it is served") : Status{};
+}
+
+TEST(RollbackOverlap, WhatWasWrittenToAGrownPartCountsAndNeedsRoom) {
+  Damaged rig(1);
+  ASSERT_OK(rig.prepare());
+  ASSERT_OK(rig.reload([](auto& file) { file.shards.at("s2").volumes.at(1).size = 3 * kMiB; }));
+  for (std::uint64_t at = kMiB; at < 3 * kMiB; at += 128 * kKiB) {
+    ASSERT_OK(rig.write("s2.data", at, 128 * kKiB));
+  }
+  rig.run_for(20s);
+  rig.leave_room(3 * kMiB);
+  EXPECT_THAT(refusal_of(rig.run("good")), HasSubstr("can spare"));
+
+  rig.leave_room(kGiB);
+  ASSERT_OK(rig.run("good"));
+  EXPECT_NEAR(rig.last_plan.parts.at(1).differing_bytes, 2 * kMiB + 248 * kKiB, 64 * kKiB);
+  EXPECT_GE(rig.meter.progress.moved_bytes, 2 * kMiB);
+}
+
+// halt-only-what-was-planned
+TEST(RollbackOverlap, APlanDoesNotOutliveTheRollbackThatItTookForInterrupted) {
+  Damaged rig(2);
+  ASSERT_OK(rig.prepare());
+  ASSERT_OK(rig.leave_half_done());
+  Contents written;
+  bool is_overtaken = false;
+  rig.stop_engines = [&]() -> Status {
+    if (std::exchange(is_overtaken, true)) return {};
+    TRY(rig.run("good"));
+    TRY(rig.write("s1.log", 0, 4 * kKiB));
+    written = rig.read("east").value();
+    return {};
+  };
+  EXPECT_THAT(refusal_of(rig.run("good")), HasSubstr("nothing was changed"));
+  rig.run_for(100ms);
+  EXPECT_TRUE(rig.read("east").value() == written);
+}
+
+TEST(RollbackOverlap, ACutThatBothSitesHaveIsRefused) {
+  Damaged rig(3, 448 * kKiB, [](config::Config& config) {
+    config.history.window = 20s;
+    config.history.interval = 50ms;
+  });
+  ASSERT_OK(rig.prepare());
+  rig.run_for(3s);
+  rig.cluster().console("west").begin_switchover();
+  ASSERT_OK(rig.await("the switchover", [&] { return !rig.cluster().console("west").is_busy(); }));
+  rig.run_for(3s);
+  std::vector<std::uint64_t> shared;
+  std::ranges::set_intersection(cuts_of(rig, "east"), cuts_of(rig, "west"),
+                                std::back_inserter(shared));
+  ASSERT_FALSE(shared.empty());
+  EXPECT_THAT(refusal_of(rig.run(history::CutNumber{shared.back()})),
+              HasSubstr("give its time instead"));
+}
+
+TEST(RollbackOverlap, AnAgeThatIsGivenAgainNamesThePointThatWasBegun) {
+  Damaged rig(4, 448 * kKiB, keep_points);
+  ASSERT_OK(rig.prepare());
+  rig.run_for(3s);
+  const Contents wanted = rig.damaged;
+  for (const char* volume : kVolumes) ASSERT_OK(rig.write(volume, 8 * kKiB, 48 * kKiB));
+  rig.run_for(1s);
+  auto ago = [&](Nanos age) {
+    rig.age = age;
+    return history::PointName{rig.cluster().desk().env().clock.wall() - age};
+  };
+  rig.run_for(12s);
+  ASSERT_OK(rig.leave_half_done(ago(14s)));
+  EXPECT_THAT(refusal_of(rig.run(ago(15s))), HasSubstr("finishes it"));
+  ASSERT_OK(rig.run(ago(14s)));
+  EXPECT_TRUE(rig.read("east").value() == wanted);
+}
+
+TEST(RollbackOverlap, AnotherHostIsRestoredBesideIt) {
+  for (const bool is_running : {true, false}) {
+    Damaged rig(5, 4 * kMiB);
+    ASSERT_OK(rig.prepare());
+    std::unique_ptr<simulator::Errand> errand;
+    if (is_running) {
+      for (std::uint64_t at = 0; at < 4 * kMiB; at += 256 * kKiB) {
+        ASSERT_OK(rig.write("s2.data", at, 128 * kKiB));
+      }
+      rig.rate = 64 * kKiB;
+      errand = rig.begin_for(10min);
+      ASSERT_OK(rig.await("its pull", [&] { return rig.meter.running > 0; }));
+    } else {
+      ASSERT_OK(rig.leave_half_done());
+    }
+    rig.lose_disk("east-0");
+    ASSERT_OK(rig.restore(/*yes=*/false));
+    EXPECT_OK(rig.open("s0.data"));
+    if (is_running) {
+      ASSERT_FALSE(errand->is_done());
+      rig.meter.rate = 0;
+      ASSERT_OK(rig.await("its end", [&] { return errand->is_done(); }));
+    } else {
+      ASSERT_OK(rig.run("good"));
+    }
+    EXPECT_TRUE(rig.read("east") == rig.good);
+  }
+}
+
+TEST(RollbackOverlap, AVolumeThatIsAddedMidwayKeepsItsWritesAndBarsNeitherEnd) {
+  for (const bool undoes : {false, true}) {
+    const std::string shard = undoes ? "s0" : "s2";
+    Damaged rig(6);
+    ASSERT_OK(rig.prepare());
+    ASSERT_OK(rig.leave_half_done());
+    ASSERT_OK(add_index(rig, shard));
+    ASSERT_OK(rig.write(shard + ".index", 0, 4 * kKiB));
+    const Bytes index = rig.Rig::read(shard + ".index").value();
+    ASSERT_OK(rig.run(undoes ? rig.last_plan.undo.at("split") : "good"));
+    EXPECT_TRUE(rig.read("east") == (undoes ? rig.damaged : rig.good));
+    EXPECT_TRUE(rig.Rig::read(shard + ".index") == index);
+  }
+}
+
+TEST(RollbackOverlap, AVolumeThatIsNewerThanTheSnapshotGoesBackToBlank) {
+  Damaged rig(7);
+  ASSERT_OK(rig.prepare());
+  ASSERT_OK(add_index(rig, "s2"));
+  ASSERT_OK(rig.write("s2.index", 0, 4 * kKiB));
+  const Bytes index = rig.Rig::read("s2.index").value();
+  ASSERT_OK(rig.run("good"));
+  EXPECT_TRUE(rig.read("east") == rig.good);
+  EXPECT_TRUE(rig.Rig::read("s2.index") == Bytes(index.size(), '\0'));
+  ASSERT_OK(rig.run(rig.last_plan.undo.at("split")));
+  EXPECT_TRUE(rig.Rig::read("s2.index") == index);
+}
+
+// an-attach-has-a-position
+TEST(RollbackOverlap, AnAttachDoesNotOvertakeTheRepairOfAWithheldDatabase) {
+  Damaged rig(9);
+  ASSERT_OK(rig.prepare());
+  rig.run_for(1s);
+  ASSERT_OK(promote_without_the_database(rig));
+  admin::Desk desk = rig.cluster().desk();
+  simulator::Console& console = rig.cluster().console("east");
+  console.begin_rejoin();
+  rig.run_for(10s);
+  rig.cluster().network().between_sites().bytes_per_second = 20 * kKiB;
+  ASSERT_OK(rig.run("good"));
+  ASSERT_OK(rig.attach());
+  rig.run_for(3s);
+  EXPECT_THAT(desk.look("east").coverage.unprotected_volumes, testing::ElementsAreArray(kVolumes));
+
+  for (const auto& node : {"west-0", "west-1"}) rig.cluster().machine(node).kill();
+  console.begin_promotion();
+  ASSERT_OK(rig.await("the promotion", [&] { return !console.is_busy(); }));
+  ASSERT_OK(console.outcome());
+  EXPECT_FALSE(rig.read("east").has_value());
+}
+
+TEST(RollbackOverlap, AnEarlierPointCanBeDrilledWhileItIsHalfDone) {
+  Damaged rig(10, 448 * kKiB, keep_points);
+  ASSERT_OK(rig.prepare());
+  rig.run_for(2s);
+  admin::Desk desk = rig.cluster().desk();
+  const Nanos moment = desk.env().clock.wall() - 500ms;
+  ASSERT_OK(rig.leave_half_done());
+  history::SiteDrill drill(rig.cluster().console("west").env(), desk.config(), "west");
+  const auto started = desk.await<Result<history::DrillStatus>>(
+      [&](const auto& done) { drill.start(moment, done); });
+  ASSERT_OK(started);
+  const auto shown = rig.Rig::read(
+      rig.hosts().node(started->node_of.at("s2"))->open(started->export_name("s2", "s2.data")));
+  EXPECT_TRUE(shown == rig.damaged.at("s2.data"));
+}
+
+TEST(RollbackOverlap, NoRejoinCarriesADatabaseBackOverIt) {
+  Damaged rig(11);
+  ASSERT_OK(rig.prepare());
+  rig.run_for(1s);
+  ASSERT_OK(promote_without_the_database(rig));
+  admin::Desk desk = rig.cluster().desk();
+  auto to_carry = [&] {
+    return rejoin::volumes_to_carry_back(desk.config(), desk.ask("east"), desk.ask("west"), {});
+  };
+  ASSERT_THAT(to_carry().value(), testing::ElementsAreArray(kVolumes));
+  ASSERT_OK(rig.run("good"));
+  const auto refused = to_carry();
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, HasSubstr("Run `tidemark attach`"));
+  ASSERT_OK(rig.attach());
+  EXPECT_THAT(to_carry().value(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace tidemark::restore
