@@ -73,12 +73,13 @@ test-races:
 	    --parallel $(CORES) --timeout $(UNIT_SECONDS) --output-on-failure --no-tests=error || exit; \
 	done
 
-# These mostly wait, so the disk sets how many run at once: a lab takes about 1 GB.
+# `contained` has no network, so the guests' kernel is fetched first.
 test-known-bugs: everything
 	@tools/install-packages lab test
-	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin tests/known_bugs/contained 330 \
-	  /usr/bin/python3 -B -m pytest tests/known_bugs --numprocesses 6 -rxXs \
-	  $(PYTEST_ARGS)
+	$(AS_ROOT) tools/debian-kernel build/debian-kernel linux-image-amd64
+	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
+	  tests/known_bugs/contained $$((600 + 3600 / $(LABS))) \
+	  /usr/bin/python3 -B -m pytest tests/known_bugs --numprocesses $(LABS) -rfExX $(PYTEST_ARGS)
 
 lint: everything
 	@tools/install-packages test lint

@@ -8,11 +8,11 @@ import tempfile
 import time
 from typing import Any
 
-from expected import shows
+from expected import may_show, promise, shows
 from harness import BIN, Lab, run
 
 
-@shows("H7: a shard does not ship while it has a volume that no standby copy can hold.")
+@shows("K50: a shard does not ship while it has a volume that no standby copy can hold.")
 def test_a_volume_that_no_standby_can_hold_stalls_no_other(lab: Lab) -> None:
     lab.up(hosts=1, volume_size="32MiB", disks="ext4", disk_size="1GiB", no_start=True)
     with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
@@ -21,10 +21,11 @@ def test_a_volume_that_no_standby_can_hold_stalls_no_other(lab: Lab) -> None:
                          f'paths = {{ east-0 = "{file.name}" }}\n')
         lab.start("all")
         lab.wait_for_status("east", serving=True)
-        lab.wait_until_replicated(timeout=20)
+        with promise():
+            lab.wait_until_replicated(timeout=20)
 
 
-@shows("H12: a write of 32 MiB holds the node's other replies for over 2 ms.")
+@may_show("K58: a write of 32 MiB holds the node's other replies for over 2 ms.")
 def test_a_large_write_holds_no_other_reply(lab: Lab) -> None:
     lab.up(hosts=1, no_replication=True, journal_size="256MiB")
     reader, longest = lab.connect("east", "db000.log"), []
@@ -38,20 +39,23 @@ def test_a_large_write_holds_no_other_reply(lab: Lab) -> None:
                 reader.pread(512, 0)
                 longest[-1] = max(longest[-1], time.perf_counter() - began)
         assert writer.returncode == 0
-    assert statistics.median(longest) < 0.002, longest
+    with promise():
+        assert statistics.median(longest) < 0.002, longest
 
 
-@shows("H13: replication adds over 1 ms to a write's p99.")
+@may_show("K57: replication adds over 1 ms to a write's p99.")
 def test_replication_adds_at_most_a_millisecond() -> None:
     """At a thirtieth of the peak, as the whole needs a machine to itself."""
     def p99(**options: Any) -> float:
         report = run(BIN / "tidemark-lab", "bench", "steady", json=True, hosts=3, standby_nodes=2,
                      rate=5000, duration="5s", volume_size="64MiB", **options).stdout
         return json.loads(report)["writes"]["latency"]["p99_seconds"]
-    assert p99() - p99(no_replication=True) <= 0.001
+    added = p99() - p99(no_replication=True)
+    with promise():
+        assert added <= 0.001
 
 
-@shows("S26: a host that loses large packets on every path holds the whole image back.")
+@may_show("K47: a host that loses large packets on every path holds the whole image back.")
 def test_a_host_that_loses_large_packets_holds_no_image_back(lab: Lab) -> None:
     lab.up(hosts=3, volume_size="64MiB")
     lab.wait_for_status("east", timeout=20, survives_one_loss=True)
@@ -65,5 +69,6 @@ def test_a_host_that_loses_large_packets_holds_no_image_back(lab: Lab) -> None:
     end = time.monotonic() + 45
     while time.monotonic() < end:
         status = lab.status("west")
-        assert (status["lag_seconds"] or 0) <= 30, status
+        with promise():
+            assert (status["lag_seconds"] or 0) <= 30, status
         time.sleep(0.5)

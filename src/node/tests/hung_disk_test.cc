@@ -53,15 +53,5 @@ TEST(LoopAndBacklog, NeitherAPromotionNorTheEndOfARejoinDeletesOneOnTheLoop) {
   }
 }
 
-// U6, which is open.
-TEST(LoopAndBacklog, DISABLED_NoChangeOfRoleUsesTheDiskOnTheLoop) {
-  Group group(1);
-  ASSERT_OK(group.start_all());
-  std::set<std::string>& used = group.world.machine("west-0").paths_used_on_loop();
-  used.clear();
-  ASSERT_OK(group.fail_over());
-  EXPECT_THAT(used, testing::IsEmpty());
-}
-
 }  // namespace
 }  // namespace tidemark::node

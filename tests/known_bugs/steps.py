@@ -1,0 +1,120 @@
+"""Steps that several tests of open bugs share."""
+
+import http.client
+import json
+import os
+import re
+import subprocess
+import time
+from contextlib import closing
+from typing import Any, Callable
+
+import nbd
+
+from deployment import Deployment
+from drills import write_and_replicate
+from harness import BIN, Lab, run, wait_until
+from harness.programs import Finished, words
+
+BLOCK, MIB = 4096, 1 << 20
+MAIL = b"mail".ljust(BLOCK)
+HTTP_PORT = 7403
+LOCAL_COPIES = ["replication.source_copies=2", "failover.move_after=2s"]
+HISTORY = ["history.window=5min", "history.interval=1s"]
+
+
+def small_lab(lab: Lab, hosts: int = 3, **options: Any) -> None:
+    """Host N has the shard mbx00N, with the database db00N."""
+    lab.up(**{"hosts": hosts, "databases": hosts, "volume_size": "16MiB", "journal_size": "8MiB",
+              **options})
+
+
+def edit(lab: Lab, pattern: str, replacement: str) -> None:
+    text, count = re.subn(pattern, replacement, lab.config.read_text())
+    assert count > 0, pattern
+    lab.config.write_text(text)
+
+
+def without_database(lab: Lab, database: str) -> None:
+    edit(lab, rf'\[\[shards\.\w+\.volumes\]\]\nname = "{database}\.\w+"\nsize = "\w+"\n', "")
+
+
+def start_with_port(lab: Lab, key: str = "http_address", port: int = HTTP_PORT) -> dict[str, str]:
+    """Gives each node that port, starts the lab, and returns the nodes' addresses."""
+    hosts = {name: one["address"] for name, one in lab.members().items() if "etcd" not in name}
+    for node, host in hosts.items():
+        edit(lab, rf"\[nodes\.{node}\]", f'[nodes.{node}]\n{key} = "{host}:{port}"')
+    lab.start("all")
+    lab.wait()
+    return hosts
+
+
+def fetch(host: str, path: str, port: int = HTTP_PORT) -> tuple[int, str]:
+    """The status is 0 if no answer came in time."""
+    try:
+        with closing(http.client.HTTPConnection(host, port, timeout=3)) as connection:
+            connection.request("GET", path)
+            answer = connection.getresponse()
+            return answer.status, answer.read().decode()
+    except OSError as error:
+        return 0, str(error)
+
+
+def within(seconds: int, lab: Lab, *arguments: object, **options: object) -> Finished:
+    """A command that must succeed in that time."""
+    return run("timeout", "--signal=KILL", seconds, BIN / "tidemark", *arguments, check=True,
+               config=lab.config, **options)
+
+
+def comes_true(condition: Callable[[], object], seconds: float) -> bool:
+    end = time.monotonic() + seconds
+    while time.monotonic() < end:
+        if condition():
+            return True
+        time.sleep(0.2)
+    return False
+
+
+def is_served_by(lab: Lab, node: str) -> bool:
+    shard = lab.status(node.split("-")[0])["shards"]["mbx000"]
+    return bool(shard["node"] == node and shard["serving"])
+
+
+def newest_point(lab: Lab) -> int:
+    said = lab.tidemark("drill", "status", site="west", json=True)
+    return int(json.loads(said.stdout)["points"][-1]["cut"])
+
+
+def longest_write(volume: nbd.NBD, data: bytes, goes_on: Callable[[], bool]) -> float:
+    longest = 0.0
+    while goes_on():
+        began = time.monotonic()
+        volume.pwrite(data, 0)
+        longest = max(longest, time.monotonic() - began)
+        time.sleep(0.1)
+    return longest
+
+
+def begin_slow_rollback(lab: Lab, mebibytes: int) -> subprocess.Popen[bytes]:
+    """Gives db000 that much data. Returns when the standby has part of a rollback to "good"."""
+    volume = lab.connect("east", "db000.data")
+    for number in range(mebibytes):
+        volume.pwrite(os.urandom(MIB), number * MIB)
+    lab.wait_until_replicated()
+    lab.tidemark("snapshot", "create", "good", site="west")
+    write_and_replicate(lab, os.urandom(12 * MIB))
+    rollback = lab.spawn("rollback", *words(BIN / "tidemark", "rollback", "db000", to="good",
+                                            config=lab.config, site="east", rate="100kB/s",
+                                            yes=True))
+    wait_until(lambda: "% compared" in lab.log("rollback"), "the rollback to begin")
+    wait_until(lambda: lab.status("west")["unprotected_volumes"], "it to reach the standby")
+    time.sleep(2)
+    return rollback
+
+
+def takes_writes(site: Lab | Deployment, name: str = "east") -> bool:
+    """Whether a new client can write to db000.data within 5 s."""
+    lines = site.tidemark("exports", site=name, check=False).stdout.splitlines()
+    uri = dict(line.split(" ", 1) for line in lines).get("db000.data")
+    return bool(uri) and run("timeout", 5, "qemu-io", "-f", "raw", "-c", "write 0 4k", uri,
+                             check=False).returncode == 0

@@ -1,0 +1,134 @@
+"""Open bugs of disks that decay, go back, or are slow at large jobs."""
+
+import fcntl
+import os
+import random
+import struct
+import time
+from pathlib import Path
+
+import nbd
+
+from drills import write_and_replicate
+from engines import Machine
+from expected import may_show, promise, shows
+from harness import Lab, run, wait_until
+from steps import BLOCK, MAIL, MIB, comes_true, edit, longest_write, small_lab
+from test_backup import exports_of
+
+GIB = 1 << 30
+FIBMAP = 1
+
+
+def scatter(volume: nbd.NBD, blocks: list[int]) -> None:
+    page = nbd.Buffer.from_bytearray(bytearray(os.urandom(BLOCK)))
+    for block in blocks:
+        volume.aio_pwrite(page, block * BLOCK, completion=lambda _: 1)
+    while volume.aio_in_flight():
+        volume.poll(-1)
+
+
+@shows("N19: a full verify reads the page cache, and calls a decayed copy equal.")
+def test_verify_reads_the_device(lab: Lab) -> None:
+    small_lab(lab, hosts=1, disks="ext4", disk_size="400MiB")
+    write_and_replicate(lab, MAIL)
+    copy = lab.volume_file("west-0", "mbx000", "db000.data")
+    wait_until(lambda: copy.read_bytes().startswith(MAIL), "the write to be applied")
+    lab.tidemark("verify", site="west")
+    run("sync", "--file-system", copy)
+    device = run("findmnt", "--noheadings", output="SOURCE", target=copy).stdout.strip()
+    beneath = run("losetup", "--noheadings", device, output="BACK-FILE").stdout.strip()
+    with copy.open("rb") as file, open(beneath, "r+b") as disk:
+        (block,) = struct.unpack("I", fcntl.ioctl(file, FIBMAP, bytes(4)))
+        place = block * os.statvfs(copy).f_bsize
+        assert os.pread(disk.fileno(), BLOCK, place) == MAIL
+        os.pwrite(disk.fileno(), b"decay", place)
+        os.fsync(disk)
+    verified = lab.tidemark("verify", site="west", from_start=True, check=False)
+    with promise():
+        assert verified.returncode == 2 or lab.status("west")["bad_blocks_found"]
+
+
+@shows("K10: an unmirrored host on a disk snapshot serves without writes that nobody heard of.")
+def test_an_old_disk_is_noticed_after_an_outage_of_etcd_and_the_link(lab: Lab) -> None:
+    small_lab(lab, hosts=1)
+    volume = lab.connect("east", "db000.data")
+    lab.isolate_source()
+    lab.stop("east-etcd")
+    lab.snapshot("east-0")
+    for _ in range(5):
+        volume.pwrite(MAIL, 0)
+        time.sleep(1)
+    lab.roll_back("east-0")
+    lab.link("up")
+    lab.start("east")
+    if comes_true(lambda: lab.status("east")["serving"], 60):
+        with promise():
+            assert lab.connect("east", "db000.data").pread(BLOCK, 0) == MAIL
+
+
+@may_show("N34: a trim on a device that cannot zero stops the shard's writes.")
+def test_a_trim_of_a_plain_device_stops_no_other_volume(lab: Lab) -> None:
+    small_lab(lab, hosts=1, volume_size="1GiB", no_start=True)
+    image, rate = lab.scratch / "device", lab.scratch / "rate"
+    run("truncate", "--size=1G", image)
+    with Machine(lab) as host:
+        host.run("mkdir", "/srv/fuse")
+        host.spawn("device", "nbdfuse", "-P", "/srv/pid", "/srv/fuse/nbd", "--command", "nbdkit",
+                   "-s", "--filter=nozero", "--filter=rate", "split", image, f"rate-file={rate}")
+        wait_until(host.path("/srv/pid").exists, "the device")
+        loop = host.run("losetup", "-f", "--show", "--direct-io=on", "/srv/fuse/nbd").stdout.strip()
+        try:
+            edit(lab, 'name = "db000.data"', rf'\g<0>\npaths = {{ east-0 = "{loop}" }}')
+            lab.start("all")
+            lab.wait()
+            wait_until(lambda: lab.status("east")["scrub_age_seconds"] is not None, "sums", 100)
+            rate.write_text("200M")
+            time.sleep(3)
+            trimmed, other = (lab.connect("east", f"db000.{kind}") for kind in ("data", "log"))
+            trimmed.aio_trim(GIB // 2, 0)
+            end = time.monotonic() + 20
+            longest = longest_write(other, os.urandom(MIB // 8), lambda: time.monotonic() < end)
+        finally:
+            rate.write_text("0")
+            lab.kill("east-0")
+            run("losetup", "--detach", Path(loop))
+    with promise():
+        assert longest < 5
+
+
+@may_show("N44: after a large trim and a kill, a few MB stall the recovery point.")
+def test_a_large_trim_and_a_kill_leave_a_small_backlog(lab: Lab) -> None:
+    small_lab(lab, volume_size="15TiB", journal_size="64MiB", set="storage.spool_size=1MiB")
+    volume, choose = lab.connect("east", "db000.data"), random.Random(1)
+    lab.link("down")
+    scatter(volume, choose.sample(range(volume.get_size() // BLOCK), 1000))
+    time.sleep(6)
+    for offset in range(0, volume.get_size(), GIB):
+        volume.aio_trim(GIB, offset, completion=lambda _: 1)
+    scatter(volume, choose.sample(range(volume.get_size() // BLOCK), 1000))
+    time.sleep(1.5)
+    lab.kill("east-0")
+    lab.start("east-0")
+    lab.link("up")
+    with promise():
+        lab.wait_until_replicated(timeout=30)
+
+
+@may_show("N33: copying a snapshot with qemu-img stops the shard's writes.")
+def test_copying_a_snapshot_stops_no_write(lab: Lab) -> None:
+    small_lab(lab, hosts=1, databases=2, volume_size="2GiB",
+              set=["history.window=125s", "history.interval=250ms"])
+    lab.tidemark("snapshot", "create", "old", site="west")
+    volume = lab.connect("east", "db000.data")
+    blocks = random.Random(1).sample(range(2 * GIB // BLOCK), 150_000)
+    for first in range(0, len(blocks), 1000):
+        scatter(volume, blocks[first:first + 1000])
+        time.sleep(0.25)
+    lab.tidemark("switchover", site="west", yes=True)
+    other = lab.connect("west", "db001.log")
+    copy = lab.spawn("copy", "qemu-img", "convert", "-f", "raw", "-O", "qcow2",
+                     exports_of(lab, "old")["db000.data"], lab.scratch / "copy")
+    longest = longest_write(other, os.urandom(MIB // 2), lambda: copy.poll() is None)
+    with promise():
+        assert longest < 2
