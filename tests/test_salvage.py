@@ -6,7 +6,7 @@ from pathlib import Path
 
 import nbd
 
-from harness import Lab
+from harness import Lab, wait_until
 
 
 def lose(lab: Lab, mail: bytes) -> None:
@@ -65,3 +65,23 @@ def test_a_folder_counts_only_for_one_run_and_for_the_disk_that_it_came_from(lab
 
     lab.kill("east-0")
     assert lab.tidemark("salvage", site="east", out=lab.scratch, check=False).returncode == 1
+
+
+def test_the_local_copy_gives_the_writes_of_a_disk_that_is_gone(lab: Lab) -> None:
+    lab.up(hosts=2, standby_nodes=1, volume_size="16MiB", set="replication.source_copies=2")
+    lab.wait_until_replicated()
+    lab.isolate_source()
+    lose(lab, b"mail")
+    copy = lab.dir / "data/east-1/shards/mbx000/volumes/db000.log"
+    wait_until(lambda: copy.read_bytes().startswith(b"mail"), "the write in the local copy")
+    lab.wipe("east-0")
+    lab.promote()
+    lab.link("up")
+    lab.start("east-0")
+
+    def is_read_from_the_copy() -> bool:
+        done = lab.tidemark("salvage", site="east", out=lab.scratch, check=False)
+        assert done.returncode == 1
+        return "SHARD.local-copy" in done.stdout
+    wait_until(is_read_from_the_copy, "a salvage of the local copy")
+    assert salvaged(lab.scratch, "mbx000.local-copy").startswith(b"mail")

@@ -28,11 +28,11 @@ Status export_uncommitted(Session& session, const std::string& node,
 }
 
 // For writes that no backlog lists: it was lost, or a promotion went back over them.
-Status export_differences(Session& session, const admin::SiteStatus& deposed,
+Status export_differences(Session& session, const std::map<std::string, std::string>& node_of_shard,
                           const admin::SiteStatus& source, Outputs& outputs) {
   std::vector<history::Divergence::Pair> pairs;
   for (const std::string& shard : std::views::keys(outputs)) {
-    pairs.push_back({shard, deposed.node_of_shard.at(shard), source.node_of_shard.at(shard)});
+    pairs.push_back({shard, node_of_shard.at(shard), source.node_of_shard.at(shard)});
   }
   auto save = [&](const std::string& shard, const history::Finding& found) {
     const bool is_zero = is_zeroes(found.content);
@@ -49,6 +49,35 @@ Status export_differences(Session& session, const admin::SiteStatus& deposed,
     divergence.emplace(session.env(), session.config(), pairs,
                        history::Divergence::Events{save, finish, done});
   });
+}
+
+// For shards whose owners cannot give their writes. Gives those that have another copy to read.
+Result<std::vector<std::string>> export_local_copies(Session& session,
+                                                     const admin::SiteStatus& promoted,
+                                                     const std::string& root,
+                                                     const std::vector<std::string>& shards) {
+  const admin::Answers running = session.desk().ask(session.site());
+  std::map<std::string, std::string> node_of_shard;
+  std::map<std::string, ShardFolder> folders;
+  std::vector<std::string> exported;
+  Outputs outputs;
+  for (const std::string& name : shards) {
+    const config::Shard& shard = session.config().shards.at(name);
+    for (const std::string& node : session.config().copies_of(shard, session.site())) {
+      if (!running.nodes.contains(node) || !promoted.serving_shards.contains(name)) continue;
+      const auto from = rejoin::ask_about_disk(session.env(), session.waiter(), node, name);
+      if (!from || !from->is_other_copy || !node_of_shard.emplace(name, node).second) continue;
+      exported.push_back(name);
+      const ShardFolder& folder =
+          folders.try_emplace(name, session.env().disk, root, shard, *from).first->second;
+      if (folder.is_done()) continue;
+      auto output = ShardOutput::create(folder);
+      TRY(output);
+      outputs.emplace(name, std::move(*output));
+    }
+  }
+  if (!outputs.empty()) TRY(export_differences(session, node_of_shard, promoted, outputs));
+  return exported;
 }
 
 Status salvage(const Invocation& invocation, const std::string& out) {
@@ -107,7 +136,23 @@ Status salvage(const Invocation& invocation, const std::string& out) {
     }
     to_compare.emplace(name, std::move(*output));
   }
-  if (!to_compare.empty()) TRY(export_differences(session, status, promoted, to_compare));
+  if (!to_compare.empty()) {
+    TRY(export_differences(session, status.node_of_shard, promoted, to_compare));
+  }
+  std::vector<std::string> without_owner = missing;
+  without_owner.insert(without_owner.end(), on_lost_disks.begin(), on_lost_disks.end());
+  Result<std::vector<std::string>> from_copies;
+  if (!without_owner.empty() && promoted.epoch.number() == status.epoch.number()) {
+    from_copies = export_local_copies(session, promoted, root, without_owner);
+  }
+  TRY(from_copies);
+  if (!from_copies->empty()) {
+    fmt::print(
+        "All in which the local copies of {} differ from {} is in {}/SHARD.local-copy. A local "
+        "copy "
+        "may lack its owner's last writes.\n",
+        admin::name_a_few(*from_copies), promoted.site, root);
+  }
   std::vector<std::string> damaged;
   for (const auto& [name, folder] : folders) {
     if (folder.has_lost_writes()) damaged.push_back(name);
@@ -116,6 +161,7 @@ Status salvage(const Invocation& invocation, const std::string& out) {
               {"unserved_shards", unserved},
               {"missing_shards", missing},
               {"shards_on_lost_disks", on_lost_disks},
+              {"shards_from_local_copies", *from_copies},
               {"damaged_shards", damaged}};
   if (!unserved.empty()) {
     return fail(

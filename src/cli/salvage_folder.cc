@@ -34,7 +34,8 @@ ShardFolder::ShardFolder(env::Disk& disk, std::string root, const config::Shard&
     : disk_(disk),
       root_(std::move(root)),
       shard_(shard),
-      name_(shard.name + (from.is_lost ? ".lost-disk" : "")),
+      name_(shard.name + (from.is_lost ? ".lost-disk" : "") +
+            (from.is_other_copy ? ".local-copy" : "")),
       origin_(fmt::format("journal {:016x} {} {:016x}\n", from.end.incarnation(), from.end.lsn(),
                           from.end.hash())) {
   for (const config::Volume& volume : shard.volumes) {

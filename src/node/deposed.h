@@ -8,6 +8,7 @@
 #include "mirror/etcd_note.h"
 #include "mirror/witnesses.h"
 #include "node/role.h"
+#include "rejoin/copy_salvage.h"
 #include "rejoin/salvage.h"
 #include "source/frontend.h"
 
@@ -44,11 +45,13 @@ class Deposed : public Role {
   bool awaits_last_try();
   void release_adopted_files();
   void offer_salvage();
+  void offer_other_copy();
   void become_standby();
 
   std::unique_ptr<rejoin::Remains> remains_;
   std::unique_ptr<rejoin::Salvage> salvage_;
-  std::shared_ptr<source::Frontend> frontend_;  // For its last image, while it offers salvage.
+  std::optional<rejoin::CopySalvage> copy_salvage_;  // In place of both, if it was not the owner.
+  std::shared_ptr<source::Frontend> frontend_;       // For its last image, while it offers salvage.
   Lsn served_until_{};
   wire::Register<mirror::proto::StoredNote> note_ = mirror::note_key(copy_.env, copy_.shard.name);
   std::unique_ptr<env::Timer> etcd_timer_ = copy_.env.loop.timer([this] { ask_etcd(); });

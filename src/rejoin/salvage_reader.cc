@@ -31,7 +31,8 @@ Result<DeposedDisk> ask_about_disk(env::Env env, const admin::Desk::Await& await
   const auto answer = ask(caller, await, request);
   TRY(answer);
   if (!answer->reply.has_end()) return fail("{} runs an older version: upgrade it first", node);
-  return DeposedDisk{answer->reply.end(), answer->reply.is_lost_disk()};
+  return DeposedDisk{answer->reply.end(), answer->reply.is_lost_disk(),
+                     answer->reply.is_other_copy()};
 }
 
 Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::string& node,

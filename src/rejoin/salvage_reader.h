@@ -20,8 +20,9 @@ Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::st
                     const std::function<Status(const backlog::Piece&, ByteView)>& take);
 
 struct DeposedDisk {
-  wire::Position end;    // Of its journal: disks that agree in this have the same writes.
-  bool is_lost = false;  // It was judged old or empty.
+  wire::Position end;          // Of its journal: disks that agree in this have the same writes.
+  bool is_lost = false;        // It was judged old or empty.
+  bool is_other_copy = false;  // See rejoin/copy_salvage.h.
 };
 
 // Blocks.

@@ -1,0 +1,88 @@
+// A deposed site's other copies may have all that is left of what the failover lost.
+#include "history/divergence.h"
+#include "node/tests/copies_rig.h"
+#include "rejoin/salvage_reader.h"
+
+namespace tidemark::node {
+namespace {
+
+class DeposedCopies : public CopiesRig {
+ protected:
+  void lose_the_owner_in_a_failover(const std::string& owner) {
+    group.world.network().partition("east", "west");
+    ASSERT_OK(write("east", "s0.log", mail));
+    empty_the_disk_of(owner);
+    ASSERT_OK(promote("west"));
+    group.world.network().heal_all();
+    group.start(owner);
+    run_for(8s);
+  }
+};
+
+// keep-the-writes-of-a-deposed-copy
+TEST_F(DeposedCopies, ARejoinSetsAsideWhatOnlyTheLocalCopyHas) {
+  start_all();
+  lose_the_owner_in_a_failover("east-0");
+  ASSERT_OK(rejoin("east"));
+  EXPECT_TRUE(file_on("east-1", "/data/shards/s0/volumes/s0.log") == blank);
+  EXPECT_TRUE(has_set_aside("east-1", mail));
+}
+
+TEST_F(DeposedCopies, ARejoinSetsAsideWhatOnlyAnEarlierOwnerHas) {
+  start_all();
+  ASSERT_OK(move_to("east-1"));
+  lose_the_owner_in_a_failover("east-1");
+  ASSERT_OK(rejoin("east"));
+  EXPECT_TRUE(has_set_aside("east-0", mail));
+}
+
+TEST_F(DeposedCopies, ALocalCopyThatReturnsAfterTheRejoinSetsItsWritesAside) {
+  start_all();
+  group.world.network().partition("east", "west");
+  ASSERT_OK(write("east", "s0.log", mail));
+  ASSERT_OK(group.fail_over());
+  empty_the_disk_of("east-0");
+  group.world.network().heal_all();
+  group.start("east-0");
+  group.start("east-2");
+  ASSERT_OK(rejoin("east"));
+  group.start("east-1");
+  run_for(10s);
+  EXPECT_TRUE(has_set_aside("east-1", mail));
+}
+
+TEST_F(DeposedCopies, ASwitchoverSetsNothingAside) {
+  start_all();
+  ASSERT_OK(write("east", "s0.log", mail));
+  ASSERT_OK(group.switch_over("west"));
+  ASSERT_OK(write("west", "s0.log", later));
+  run_for(10s);
+  EXPECT_FALSE(has_set_aside("east-1", mail));
+}
+
+TEST_F(DeposedCopies, ASalvageReadsALocalCopyThatHasRestarted) {
+  adopt("s0.log", "east-1", blank);
+  start_all();
+  lose_the_owner_in_a_failover("east-0");
+  group.machine("east-1").power_cut();
+  group.start("east-1");
+  run_for(5s);
+  admin::Desk desk = group.desk();
+  ASSERT_OK(rejoin::ask_about_disk(desk.env(), desk.waiter(), "east-1", "s0"));
+  Bytes salvaged = blank;
+  auto save = [&](const std::string&, const history::Finding& found) {
+    salvaged.replace(found.offset, found.length, found.content);
+    return Status{};
+  };
+  const std::vector<history::Divergence::Pair> pairs{{"s0", "east-1", "west-0"}};
+  std::optional<history::Divergence> divergence;
+  ASSERT_OK(desk.await<Status>([&](const auto& done) {
+    divergence.emplace(
+        desk.env(), group.file, pairs,
+        history::Divergence::Events{save, [](const auto&) { return Status{}; }, done});
+  }));
+  EXPECT_TRUE(salvaged == mail);
+}
+
+}  // namespace
+}  // namespace tidemark::node
