@@ -32,6 +32,9 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
           volume.name, shard.node,
           parted != shard.parted_at.end() ? parted->second : shard.point.cut().number());
     }
+  } else if (!shard.has_image() && !shard.from_local_copy.empty()) {
+    fmt::print("The standby has no image of shard {}, so {} rebuilds it from its local copy.\n",
+               shard.shard, shard.node);
   } else if (!shard.has_image()) {
     fmt::print(
         "The standby has no image of shard {}. It goes on with whatever the disk of {} holds now, "
@@ -66,6 +69,13 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
     }
     fmt::print("Volume {} goes further back, to cut {}: the last with all of its database.\n",
                volume.name, parted->second);
+  }
+  if (!shard.from_local_copy.empty()) {
+    fmt::print("These come from the local copy on {}, which {}: {}.\n", shard.local_copy,
+               shard.local_copy_has_all
+                   ? "has every write that was answered"
+                   : "may lack the last writes, and all since it was last current",
+               fmt::join(shard.from_local_copy, ", "));
   }
   if (shard.withheld.empty()) return;
   fmt::print(
@@ -132,7 +142,7 @@ Json json_of(const restore::Plan& plan) {
     shards.push_back({{"shard", shard.shard},
                       {"node", shard.node},
                       {"lost", shard.is_lost},
-                      {"from", or_null(shard.copy)},
+                      {"from", or_null(shard.has_image() ? shard.copy : shard.local_copy)},
                       {"cut", shard.point.cut().number()},
                       {"loses_writes_because", or_null(shard.loses_because)}});
   }

@@ -29,8 +29,8 @@ class Pull {
        const std::vector<config::Volume>& volumes, Meter& meter, const std::string& spare = "");
 
   // Most blocks then need not cross the link. What that copy has is at no cut, so `copy` corrects
-  // it.
-  void start_from_local_copy(env::Env env, const std::string& node);
+  // it. It alone gives the `further` volumes, and with any the pull cannot do without it.
+  void start_from_local_copy(const std::string& node, const std::vector<config::Volume>& further);
   bool is_at_local_copy() const { return local_.has_value(); }
 
   history::Lines lines();                       // Each needs a view before run().
@@ -44,10 +44,15 @@ class Pull {
  private:
   history::Line& sender() { return local_ ? *local_ : copies_[sending_]; }
   void ask();
+  Nanos patience() const;
   void on_news(const history::proto::Sent& sent);
   void finish(Status outcome);
 
+  env::Env env_;
+  std::string shard_;
   Meter& meter_;
+  std::vector<config::Volume> further_;
+  Nanos advanced_at_{};                 // When the local copy last got further.
   std::optional<history::Line> local_;  // Until it has sent what it has.
   std::deque<history::Line> copies_;
   std::size_t sending_ = 0;  // Of those.

@@ -56,6 +56,7 @@ class Inbox {
   store::Store& store() const { return store_; }
   bool is_settled() const { return is_open_ && unsynced_.empty(); }
   const proto::Progress& durable() const { return durable_; }
+  Lsn durable_end() const { return durable_end_; }           // Of that batch, in its own journal.
   const proto::Progress& newest() const { return newest_; }  // Perhaps not yet durable.
   std::size_t unsynced_batches() const { return unsynced_.size(); }
   std::optional<Nanos> unsynced_since() const;

@@ -1,0 +1,135 @@
+// A restore takes the best copy that is left, wherever that is.
+#include "admin/detachment.h"
+#include "node/tests/copies_rig.h"
+
+namespace tidemark::node {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class RestoreFromCopies : public CopiesRig {
+ protected:
+  // The link takes minutes over it.
+  void adopt_an_archive() {
+    group.world.network().between_sites().bytes_per_second = 20 * kKiB;
+    Bytes content(4 * kMiB, '\0');
+    for (char& byte : content) byte = static_cast<char>(group.world.random().next());
+    adopt("archive", "east-0", content.replace(0, kSize, mail).replace(3 * kMiB, kSize, mail));
+  }
+  void replace_the_owner() {
+    empty_the_disk_of("east-0");
+    if (group.machine("east-0").disk().peek("/archive") != nullptr) {
+      adopt("archive", "east-0", Bytes(4 * kMiB, '\0'));
+    }
+    run_for(5s);
+    group.start("east-0");
+    run_for(5s);
+  }
+  void lose_the_standbys_disks_and_the_owners() {
+    start_all();
+    ASSERT_OK(write("east", "s0.log", mail));
+    empty_the_disk_of("west-0");
+    empty_the_disk_of("west-1");
+    replace_the_owner();
+    group.start("west-0");
+    group.start("west-1");
+    run_for(5s);
+  }
+  void restart_the_source_without_the_owners_disk() {
+    const auto volume = group.open("east", "s0.log");
+    ASSERT_OK(volume);
+    (*volume)->write(0, mail, true, [](const Status&) {});
+    run_for(150ms);
+    for (const std::string& node : group.file.nodes_of("east")) group.machine(node).kill();
+    group.start("east-1");
+    group.start("east-2");
+    replace_the_owner();
+  }
+  void expect_everywhere(const std::string& volume, const std::string& database) {
+    group.world.network().between_sites().bytes_per_second = 100 * kMiB;
+    EXPECT_TRUE(read("east", volume + "@stale") == mail);
+    admin::Desk desk = group.desk();
+    ASSERT_OK(admin::attach(desk, "east", {database}, true));
+    ASSERT_OK(group.await_protection());
+    run_for(5s);
+    EXPECT_TRUE(read("east", volume) == mail);
+    for (const char* node : {"east-1", "west-0", "west-1"}) {
+      EXPECT_TRUE(file_on(node, "/data/shards/s0/volumes/" + volume) == mail) << node;
+    }
+  }
+};
+
+// restore-from-the-local-copy
+TEST_F(RestoreFromCopies, TheLocalCopyGivesAShardWhoseFirstCopyHasNotCrossed) {
+  adopt_an_archive();
+  start_all();
+  ASSERT_FALSE(group.look("west").is_promotable);
+  replace_the_owner();
+  ASSERT_OK(restore());
+  expect_everywhere("archive", "archive");
+}
+
+TEST_F(RestoreFromCopies, TheLocalCopyGivesAVolumeWhoseFirstCopyHasNotCrossed) {
+  start_all();
+  adopt_an_archive();
+  ASSERT_OK(group.reload());
+  run_for(3s);
+  ASSERT_OK(write("east", "archive", later));
+  replace_the_owner();
+  ASSERT_OK(restore());
+  EXPECT_THAT(plan.shards.at(0).withheld, ElementsAre("archive"));
+  EXPECT_TRUE(read("east", "archive@stale") == later);
+  Bytes far_in = blank;
+  group.machine("east-0").disk().peek("/archive")->read(3 * kMiB, far_in);
+  EXPECT_TRUE(far_in == mail);
+}
+
+TEST_F(RestoreFromCopies, TheLocalCopyGivesWhatTheStandbyHasLost) {
+  lose_the_standbys_disks_and_the_owners();
+  ASSERT_OK(restore());
+  expect_everywhere("s0.log", "s0");
+}
+
+TEST_F(RestoreFromCopies, ASilentLocalCopyIsNotTakenForAnEmptyOne) {
+  lose_the_standbys_disks_and_the_owners();
+  group.machine("east-1").kill();
+  EXPECT_THAT(error_of(restore()), HasSubstr("may have the only"));
+  group.start("east-1");
+  run_for(3s);
+  ASSERT_OK(restore());
+  expect_everywhere("s0.log", "s0");
+}
+
+TEST_F(RestoreFromCopies, AShardGoesOnBlankOnceEveryCopyIsKnownToBeEmpty) {
+  lose_the_standbys_disks_and_the_owners();
+  empty_the_disk_of("east-1");
+  group.start("east-1");
+  run_for(3s);
+  ASSERT_OK(restore());
+  EXPECT_TRUE(read("east", "s0.log@stale") == blank);
+}
+
+TEST_F(RestoreFromCopies, ALocalCopyInAdoptedFilesIsReadAfterItsRestart) {
+  adopt("s0.log", "east-1", blank);
+  start_all();
+  restart_the_source_without_the_owners_disk();
+  for (const char* node : {"west-0", "west-1"}) empty_the_disk_of(node);
+  for (const char* node : {"west-0", "west-1"}) group.start(node);
+  run_for(5s);
+  ASSERT_OK(restore());
+  EXPECT_TRUE(read("east", "s0.log@stale") == mail);
+}
+
+TEST_F(RestoreFromCopies, TheStandbyGivesAllIfTheLocalCopysDiskHangs) {
+  group.file.failover.move_after.reset();
+  start_all();
+  ASSERT_OK(write("east", "s0.log", mail));
+  replace_the_owner();
+  group.machine("east-1").timing().disk = fake::kHung;
+  ASSERT_OK(restore());
+  EXPECT_TRUE(read("east", "s0.log") == mail);
+}
+
+}  // namespace
+}  // namespace tidemark::node

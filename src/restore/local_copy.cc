@@ -1,0 +1,53 @@
+#include "restore/local_copy.h"
+
+#include "base/life.h"
+#include "base/rules.h"
+
+namespace tidemark::restore {
+namespace {
+
+// One that was away may be behind the image. The shard's key cannot judge it, since an interrupted
+// restore has moved that on.
+bool follows_on(const history::proto::State& copy, const ShardPlan& plan) {
+  return copy.has_image_source() && !copy.has_image_cut() &&
+         copy.image_source().lsn() >= plan.cut_position.lsn();
+}
+
+}  // namespace
+
+void take_from_local_copy(const ShardFacts& facts, ShardPlan& plan) {
+  if (facts.standing.phase() != Standing::LOST || facts.local_copies.empty()) return;
+  const auto& [node, copy] = *facts.local_copies.begin();
+  if (!copy || !follows_on(*copy, plan) || !rule_holds("restore-from-the-local-copy")) return;
+  for (config::Volume& volume : plan.volumes) {
+    const std::string& name = volume.name;
+    const bool is_whole = copy->whole_sizes().contains(name);
+    const bool has_own_data = std::ranges::count(facts.standing.occupied(), name) > 0;
+    if (!plan.unsound.contains(name) || !copy->lives().contains(name) ||
+        (has_own_data && !is_whole)) {
+      continue;
+    }
+    plan.from_local_copy.insert(name);
+    plan.kept.erase(name);
+    plan.blank.erase(name);
+    if (std::ranges::count(copy->withheld(), name) == 0) plan.unserved.erase(name);
+    if (is_whole) volume.size = std::min(volume.size, copy->whole_sizes().at(name));
+    if (copy->sector_bytes().contains(name))
+      plan.sector_bytes[name] = copy->sector_bytes().at(name);
+    const std::string_view mark = carry_mark_of(copy->lives().at(name));
+    if (!mark.empty()) plan.carried[name] = mark == kCarriedLife;
+    plan.mixed_by.erase(name);
+    if (copy->mixed_by().contains(name)) plan.mixed_by[name] = copy->mixed_by().at(name);
+  }
+  if (plan.from_local_copy.empty()) return;
+  const mirror::Custody& custody = plan.key.custody;
+  const wire::Position& held = copy->image_source();
+  plan.local_copy = node;
+  plan.received = std::max(plan.received, Lsn{held.lsn()});
+  plan.local_copy_has_all = custody.epoch() == plan.epoch && mirror::is_sealed(custody) &&
+                            !custody.is_void() && !wire::is_later(plan.owner, custody.owner()) &&
+                            held.incarnation() == custody.durable().incarnation() &&
+                            held.lsn() == custody.end();
+}
+
+}  // namespace tidemark::restore
