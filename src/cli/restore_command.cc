@@ -14,7 +14,9 @@ namespace tidemark::cli {
 namespace {
 
 std::string describe_image(const restore::ShardPlan& shard, Nanos now) {
-  if (shard.is_from_before_rejoin) return "what that node held when its site was deposed";
+  if (shard.is_from_before_rejoin) {
+    return "what that node held when its site was deposed, with any writes that the failover lost";
+  }
   if (shard.point.cut().number() == 0) return "the image that was promoted";
   const auto age = config::format_duration(std::max(now - shard.point.unix_ms() * 1ms, 0ns));
   // A copy that cannot date its cut gives it the latest time that it can have.

@@ -1,7 +1,6 @@
 #include "node/tests/copies_rig.h"
 
 #include "admin/move.h"
-#include "admin/promotion.h"
 #include "env/whole_file.h"
 #include "restore/restoration.h"
 
@@ -76,10 +75,12 @@ Status CopiesRig::restore(const std::string& site) {
   return outcome.value_or(fail("the restore hangs"));
 }
 
-Status CopiesRig::promote(const std::string& site) {
+Status CopiesRig::promote(const std::string& site, std::optional<admin::Image> image) {
+  admin::PromotionOptions options{.site = site};
+  if (image) options.image = *image;
   std::optional<admin::Promotion> promotion;
   TRY(group.desk().await<Result<wire::Epoch>>([&](const auto& done) {
-    promotion.emplace(consoles_.at(site)->env(), group.file, admin::PromotionOptions{.site = site},
+    promotion.emplace(consoles_.at(site)->env(), group.file, options,
                       admin::Promotion::Events{[](const auto&) { return true; }, done});
   }));
   run_for(3s);

@@ -4,6 +4,7 @@
 
 #include <gmock/gmock.h>
 
+#include "admin/promotion.h"
 #include "node/tests/group.h"
 #include "restore/plan.h"
 #include "simulator/expect.h"
@@ -30,7 +31,7 @@ class CopiesRig : public testing::Test {
   Bytes read(const std::string& site, const std::string& volume);  // Or the error's message.
   Status move_to(const std::string& node);
   Status restore(const std::string& site = "east");
-  Status promote(const std::string& site);
+  Status promote(const std::string& site, std::optional<admin::Image> image = {});
   Status rejoin(const std::string& site);
 
   Group group{1, {.shards = 1, .source_copies = 2, .move_after = 2s}};

@@ -15,7 +15,7 @@ class RestoreFromCopies : public CopiesRig {
     group.world.network().between_sites().bytes_per_second = 20 * kKiB;
     Bytes content(4 * kMiB, '\0');
     for (char& byte : content) byte = static_cast<char>(group.world.random().next());
-    adopt("archive", "east-0", content.replace(0, kSize, mail).replace(3 * kMiB, kSize, mail));
+    adopt("archive", "east-0", content.replace(0, kSize, mail));
   }
   void replace_the_owner() {
     empty_the_disk_of("east-0");
@@ -58,6 +58,23 @@ class RestoreFromCopies : public CopiesRig {
       EXPECT_TRUE(file_on(node, "/data/shards/s0/volumes/" + volume) == mail) << node;
     }
   }
+  // `sleeper` misses the second epoch, and `owner` loses its disk in the third.
+  void sleep_through_an_epoch(const std::string& sleeper, const std::string& owner) {
+    start_all();
+    ASSERT_OK(write("east", "s0.log", mail));
+    group.file.failover.move_after.reset();
+    ASSERT_OK(group.reload());
+    group.machine(sleeper).kill();
+    ASSERT_OK(promote("west"));
+    ASSERT_OK(write("west", "s0.log", later));
+    ASSERT_OK(rejoin("east"));
+    ASSERT_OK(promote("east"));
+    empty_the_disk_of(owner);
+    group.start(owner);
+    group.start(sleeper);
+    run_for(5s);
+    ASSERT_OK(rejoin("west"));
+  }
 };
 
 // restore-from-the-local-copy
@@ -71,18 +88,18 @@ TEST_F(RestoreFromCopies, TheLocalCopyGivesAShardWhoseFirstCopyHasNotCrossed) {
 }
 
 TEST_F(RestoreFromCopies, TheLocalCopyGivesAVolumeWhoseFirstCopyHasNotCrossed) {
+  group.file.mirrors = config::Mirrors::kOff;
   start_all();
-  adopt_an_archive();
-  ASSERT_OK(group.reload());
-  run_for(3s);
-  ASSERT_OK(write("east", "archive", later));
+  for (const char* node : {"west-0", "west-1"}) group.machine(node).kill();
+  adopt("box", "east-0", mail);
+  ASSERT_OK(group.spread_from("east-0"));
+  empty_the_disk_of("east-0");
+  adopt("box", "east-0", blank);
+  for (const char* node : {"west-0", "west-1"}) group.start(node);
   replace_the_owner();
   ASSERT_OK(restore());
-  EXPECT_THAT(plan.shards.at(0).withheld, ElementsAre("archive"));
-  EXPECT_TRUE(read("east", "archive@stale") == later);
-  Bytes far_in = blank;
-  group.machine("east-0").disk().peek("/archive")->read(3 * kMiB, far_in);
-  EXPECT_TRUE(far_in == mail);
+  EXPECT_THAT(plan.shards.at(0).withheld, ElementsAre("box"));
+  expect_everywhere("box", "box");
 }
 
 TEST_F(RestoreFromCopies, TheLocalCopyGivesWhatTheStandbyHasLost) {
@@ -129,6 +146,35 @@ TEST_F(RestoreFromCopies, TheStandbyGivesAllIfTheLocalCopysDiskHangs) {
   group.machine("east-1").timing().disk = fake::kHung;
   ASSERT_OK(restore());
   EXPECT_TRUE(read("east", "s0.log") == mail);
+}
+
+// restore-no-image-of-a-past-epoch
+TEST_F(RestoreFromCopies, TheDeposedSiteComesBeforeAnOwnerThatSlept) {
+  sleep_through_an_epoch("east-0", "east-1");
+  ASSERT_OK(restore());
+  EXPECT_TRUE(read("east", "s0.log") == later);
+}
+
+TEST_F(RestoreFromCopies, TheDeposedSiteComesBeforeALocalCopyThatSlept) {
+  sleep_through_an_epoch("east-1", "east-0");
+  ASSERT_OK(restore());
+  EXPECT_TRUE(read("east", "s0.log") == later);
+}
+
+TEST_F(RestoreFromCopies, NoPromotionTakesTheImageOfACopyThatSlept) {
+  group.file.failover.move_after.reset();
+  start_all();
+  group.machine("east-0").kill();
+  for (const char* site : {"west", "east"}) {
+    ASSERT_OK(promote(site));
+    ASSERT_OK(rejoin(group.file.other_site(site)));
+  }
+  ASSERT_OK(promote("west"));
+  empty_the_disk_of("east-1");
+  for (const char* node : {"east-0", "east-1"}) group.start(node);
+  run_for(10s);
+  for (const char* node : {"west-0", "west-1"}) group.machine(node).kill();
+  EXPECT_THAT(error_of(promote("east", admin::Image::kBeforeRejoin)), HasSubstr("no whole image"));
 }
 
 }  // namespace

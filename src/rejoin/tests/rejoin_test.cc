@@ -67,8 +67,9 @@ class Rejoin : public testing::Test {
                           restore::Restoration::Events{[](const auto&) { return Status{}; }, done});
     });
   }
-  Bytes stale_data_on(const std::string& node) {
-    const auto volume = cluster.hosts().node(node)->open("s0.data@stale");
+  Bytes stale_data_on(const std::string& node) { return read_on(node, "s0.data@stale"); }
+  Bytes read_on(const std::string& node, const std::string& name) {
+    const auto volume = cluster.hosts().node(node)->open(name);
     if (!volume) return volume.error().message;
     auto read = [&](const auto& done) { (*volume)->read(0, 4 * kMiB, done); };
     return cluster.desk().await<Result<Bytes>>(read).value_or("");
@@ -268,8 +269,9 @@ TEST_F(Rejoin, AShardThatHasLostBothPromotedCopiesIsRestoredFromTheOldImage) {
   ASSERT_FALSE(restore());
   ASSERT_OK(cluster.rejoin("east"));
   cluster.run_for(2s);
+  cluster.oracle().expect_deposed_image(cluster.hosts().parts().at("s0"));
   ASSERT_OK(restore());
-  EXPECT_TRUE(stale_data_on("west-0") == old);
+  EXPECT_TRUE(read_on("west-0", "s0.data") == old);
 }
 
 TEST_F(Rejoin, NoWriteIsMissingFromAShardThatWasRestoredFromTheOldImage) {
@@ -280,13 +282,10 @@ TEST_F(Rejoin, NoWriteIsMissingFromAShardThatWasRestoredFromTheOldImage) {
   lose_both_promoted_copies();
   ASSERT_OK(cluster.rejoin("east"));
   cluster.run_for(2s);
-  cluster.oracle().expect_any_content(cluster.hosts().parts().at("s0"), true);
+  cluster.oracle().expect_deposed_image(cluster.hosts().parts().at("s0"));
   ASSERT_OK(restore());
-  EXPECT_TRUE(stale_data_on("west-0") == old);
+  EXPECT_TRUE(read_on("west-0", "s0.data") == old);
   ASSERT_OK(cluster.await("a source", [&] { return cluster.fresh_status("west").is_serving; }));
-  cluster.oracle().note_attached("s0");
-  admin::Desk desk = cluster.desk();
-  ASSERT_OK(admin::attach(desk, "west", {"s0"}, true));
   ASSERT_OK(cluster.read_back("west"));
   ASSERT_OK(cluster.catch_up());
   EXPECT_OK(check_set_aside(cluster));
