@@ -176,6 +176,13 @@ class Reload {
         return fail("{} must run to let go of the adopted volume that is removed: start it",
                     adopter);
       }
+      for (const auto& [other, volume] : reply.changes().may_have_data()) {
+        if (rehearsed_.contains(other)) continue;
+        return fail(
+            "{} does not answer, and may have the data of volume {}, which another node would "
+            "serve: start it, or take its path out of the volume's `paths`",
+            other, volume);
+      }
       changes_.insert(reply.changes().changes().begin(), reply.changes().changes().end());
       removals_.insert(reply.changes().removals().begin(), reply.changes().removals().end());
       removed_.volumes.insert(reply.changes().removed_volumes().begin(),

@@ -3,6 +3,7 @@
 #include "admin/problem_code.h"
 #include "base/life.h"
 #include "base/rules.h"
+#include "node/far_data.h"
 #include "node/layouts.h"
 #include "store/graft.h"
 
@@ -45,6 +46,7 @@ proto::ShardState Inheriting::state_as_owner() const {
   next.set_epoch_begin(seal);
   *next.mutable_refilled() = state().refilled();
   *next.mutable_layout() = copy_.layout();
+  note_uninherited(copy_, next);
   for (ship::proto::Volume& volume : *next.mutable_layout()->mutable_volumes()) {
     if (rule_holds("an-heir-renames-its-volumes")) {
       volume.set_life(new_life(copy_).append(carry_mark_of(volume.life())));
