@@ -5,6 +5,7 @@
 #include "base/rules.h"
 #include "node/far_data.h"
 #include "node/layouts.h"
+#include "node/promoted_place.h"
 #include "store/graft.h"
 
 namespace tidemark::node {
@@ -44,6 +45,7 @@ proto::ShardState Inheriting::state_as_owner() const {
   *next.mutable_record() = copy_.record;
   next.set_served_epoch(copy_.epoch());
   next.set_epoch_begin(seal);
+  if (const auto place = promoted_place_of(copy_)) *next.mutable_promoted() = *place;
   *next.mutable_refilled() = state().refilled();
   *next.mutable_layout() = copy_.layout();
   note_uninherited(copy_, next);

@@ -31,6 +31,7 @@ class Promoting : public Role {
   void roll_back();
   void on_rolled_back(const Status& rolled_back);
   void begin_backlog();
+  void note_place();
   void begin_epoch();
   void begin_as_second_copy();
 

@@ -393,7 +393,10 @@ Status Receiving::take_layout(const ship::proto::Layout& theirs) {
   const bool is_as_assumed = ship::same(next, copy_.layout()) && is_same_owner;
   const bool has_same_volumes = ship::same_but_for_restores(next, copy_.layout());
   *state().mutable_layout() = next;
-  if (is_as_assumed && unstored_layouts_ == 0) return {};
+  if (is_as_assumed && unstored_layouts_ == 0) {
+    promoted_place_.on_owners_call();
+    return {};
+  }
   if (!has_same_volumes) {
     copy_.change_role({"the shard's volumes have changed"});
   } else if (!is_as_assumed) {

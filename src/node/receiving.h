@@ -5,6 +5,7 @@
 #pragma once
 
 #include "mirror/witnesses.h"
+#include "node/promoted_place.h"
 #include "node/promoting.h"
 #include "node/role.h"
 #include "rejoin/remains.h"
@@ -70,6 +71,7 @@ class Receiving : public Role {
   bool is_dropping_staging_ = false;
   int unstored_layouts_ = 0;
   wire::Owner stored_owner_;  // Durably, once no layout is unstored.
+  PromotedPlaceEnquiry promoted_place_{copy_};
   std::unique_ptr<mirror::Witnesses> enquiry_;
   std::unique_ptr<env::Timer> enquiry_timer_ =
       copy_.env.loop.timer([this] { ask_the_other_site(); });

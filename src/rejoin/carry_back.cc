@@ -445,7 +445,18 @@ Result<Losses> carry_back(env::Env env, const admin::Desk::Await& await,
     TRY(reply);
     const auto disk = ask_about_disk(env, await, deposed.node_of_shard.at(name), name);
     TRY(disk);
-    if (disk->end.lsn() < reply->standing().promoted_lsn()) {
+    auto is_rebuilt = [&](const config::Volume& volume) {
+      return std::ranges::count(reply->standing().rebuilt(), volume.name) > 0;
+    };
+    if (!reply->standing().has_promoted() && std::ranges::any_of(volumes, is_rebuilt)) {
+      return fail(
+          "nothing was carried back: {0} was restored at {2}, which cannot tell whether its disk "
+          "on "
+          "{1} is older than that. Run `tidemark attach` at {2}, copy the exports VOLUME@stale of "
+          "{3} over it if you want them, and run this again",
+          name, deposed.node_of_shard.at(name), promoted.site, deposed.site);
+    }
+    if (disk->end.lsn() < reply->standing().promoted().lsn()) {
       return fail(
           "nothing was carried back: the disk of {0} on {1} is old, since {2} has later writes to "
           "it. Put the right disk back, or keep what {2} has with `tidemark attach`, and run this "

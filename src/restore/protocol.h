@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <string>
 
 #include "base/ids.h"
@@ -24,6 +25,13 @@ inline bool is_held_by_a_rollback(const Standing& standing, const std::string& v
   return rollback != standing.rollbacks().end() && !rollback->second.to().empty() &&
          std::ranges::count(standing.half_restored(), volume) > 0 &&
          !standing.committed().contains(volume);
+}
+
+// Keeps the further of the two. True if that is `other`.
+inline bool raise(std::optional<proto::Promoted>& known, const proto::Promoted& other) {
+  if (known && known->lsn() >= other.lsn()) return false;
+  known = other;
+  return true;
 }
 
 }  // namespace tidemark::restore
