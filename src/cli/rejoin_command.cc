@@ -23,7 +23,7 @@ struct RejoinOptions {
 };
 
 Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std::uint64_t rate,
-               const std::vector<std::string>& absent) {
+               const std::set<std::string>& without_nodes) {
   const wire::Epoch& epoch = status.epoch;
   const std::string& source = epoch.source_site();
   const admin::Answers deposed = session.desk().ask(status.site);
@@ -36,8 +36,7 @@ Status prepare(Session& session, const admin::SiteStatus& status, bool yes, std:
         "back, or if it is lost, run `tidemark promote --site {1} --image before-rejoin`{2}",
         source, status.site, causes_of(live));
   }
-  const auto given_up =
-      admin::databases_with(session.config(), admin::volumes_of(session.config(), absent));
+  const auto given_up = rejoin::databases_waiting_for(session.config(), live.epoch, without_nodes);
   const auto volumes = rejoin::volumes_to_carry_back(session.config(), deposed, promoted, given_up);
   TRY(volumes);
   const auto carried = admin::databases_with(session.config(), {volumes->begin(), volumes->end()});
@@ -122,7 +121,7 @@ Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
         fmt::join(stalled, ", "));
   }
   if (status.role == wire::Role::kDeposed) {
-    TRY(prepare(session, status, options.yes, *rate, *absent));
+    TRY(prepare(session, status, options.yes, *rate, options.without_nodes));
   } else if ((!absent->empty() || !stalled.empty()) && !options.yes) {
     return admin::needs_yes("nothing was changed: add --yes to go on without {}",
                             fmt::join(options.without_nodes, ", "));

@@ -421,6 +421,21 @@ Result<std::vector<std::string>> shards_waiting_for(const config::Config& config
   return shards;
 }
 
+std::vector<std::string> databases_waiting_for(const config::Config& config,
+                                               const wire::Epoch& epoch,
+                                               const std::set<std::string>& nodes) {
+  std::set<std::string> volumes;
+  for (const auto& [name, shard] : config.shards) {
+    if (!nodes.contains(group::Placement(config, epoch, shard).owner())) continue;
+    for (const config::Volume& volume : shard.volumes) {
+      if (!wire::began_with(epoch, name) || wire::withholds(epoch, volume.name)) {
+        volumes.insert(volume.name);
+      }
+    }
+  }
+  return admin::databases_with(config, volumes);
+}
+
 Result<Losses> carry_back(env::Env env, const admin::Desk::Await& await,
                           const config::Config& config, const admin::SiteStatus& deposed,
                           const admin::SiteStatus& promoted,

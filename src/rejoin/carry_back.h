@@ -28,6 +28,11 @@ Result<std::vector<std::string>> shards_waiting_for(const config::Config& config
                                                     const admin::Answers& promoted,
                                                     const std::set<std::string>& nodes);
 
+// The databases whose carry-back would wait for one of those nodes, which has a volume of each.
+std::vector<std::string> databases_waiting_for(const config::Config& config,
+                                               const wire::Epoch& epoch,
+                                               const std::set<std::string>& nodes);
+
 // Moves only the blocks that differ, at up to `rate` bytes a second. No volume changes until all
 // have crossed, and they stay withheld. Safe to repeat. Blocks.
 Result<Losses> carry_back(env::Env env, const admin::Desk::Await& await,

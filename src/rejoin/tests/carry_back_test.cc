@@ -305,6 +305,20 @@ TEST_F(CarryBack, NoPartOfADatabaseIsAttachedWhileAnotherIsSilent) {
   EXPECT_EQ(attached(), "last");
 }
 
+TEST_F(CarryBack, CanBeGivenUpForASilentNodeThatHasAPartOfTheDatabase) {
+  const std::string silent = home("s1", "west");
+  cluster.machine(silent).kill();
+  admin::Desk desk = cluster.desk();
+  const admin::Answers east = desk.ask("east");
+  const admin::Answers west = desk.ask("west");
+  const auto refused = volumes_to_carry_back(cluster.config(), east, west);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("--without-node"));
+  const auto given_up = databases_waiting_for(cluster.config(), west.highest.epoch(), {silent});
+  EXPECT_THAT(given_up, testing::ElementsAre("new"));
+  EXPECT_OK(volumes_to_carry_back(cluster.config(), east, west, given_up));
+}
+
 TEST_F(CarryBack, IsNotAttachedWithAVolumeFromACopyThatNeverHeardOfIt) {
   cluster.network().partition("west-0", "west-1");
   ASSERT_OK(carry());
