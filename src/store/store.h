@@ -79,7 +79,6 @@ class Store {
   virtual bool has_in_history(const Position& position) const = 0;
   virtual const Bytes& state() const = 0;  // The newest durable one. Empty in a new store.
   // Replaces the state atomically. `done` runs once it, or a later one, is durable.
-  // One that the superblock has no room for is a failure of the store.
   virtual void save_state(Bytes state, Callback<> done) = 0;
   // As found by open(), oldest first: the last note to leave the journal, and all still in it.
   virtual std::vector<Note> take_recovered_notes() = 0;

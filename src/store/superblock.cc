@@ -6,6 +6,8 @@
 #include <cstring>
 #include <optional>
 
+#include "store/record_format.h"
+
 namespace tidemark::store {
 namespace {
 
@@ -26,7 +28,7 @@ struct Slot {
   ByteView bytes;  // Header and body.
 };
 
-std::uint64_t checksum_of(ByteView slot) {
+std::uint64_t seal_of(ByteView slot) {
   slot.remove_prefix(sizeof SlotHeader::checksum);
   return XXH3_64bits(slot.data(), slot.size());
 }
@@ -35,16 +37,26 @@ std::optional<Slot> intact_slot(ByteView bytes) {
   SlotHeader header;
   std::memcpy(&header, bytes.data(), sizeof header);
   bytes = bytes.substr(0, sizeof header + header.body_bytes);
-  if (header.magic != kMagic || header.checksum != checksum_of(bytes)) return std::nullopt;
+  if (header.magic != kMagic || header.checksum != seal_of(bytes)) return std::nullopt;
   return Slot{header, bytes};
 }
 
+// In the file, of the piece of a slot that begins at its byte `at`.
+std::uint64_t offset_of(int slot, std::uint64_t at) {
+  return 2 * at + slot * SuperblockFile::kSlotBytes;
+}
+
 // Without its padding, where a bad sector does no harm.
-Result<Bytes> read_slot(env::File& file, std::uint64_t offset) {
+Result<Bytes> read_slot(env::File& file, int slot) {
   SlotHeader header;
-  TRY(file.read(offset, {reinterpret_cast<char*>(&header), sizeof header}));
-  Bytes bytes(std::min(sizeof header + header.body_bytes, SuperblockFile::kSlotBytes), '\0');
-  TRY(file.read(offset, bytes));
+  TRY(file.read(offset_of(slot, 0), {reinterpret_cast<char*>(&header), sizeof header}));
+  const Result<std::uint64_t> size = file.size();  // Bounds a length that is damaged.
+  TRY(size);
+  Bytes bytes(sizeof header + std::min<std::uint64_t>(header.body_bytes, *size), '\0');
+  for (std::uint64_t at = 0; at < bytes.size(); at += SuperblockFile::kSlotBytes) {
+    TRY(file.read(offset_of(slot, at),
+                  {&bytes[at], std::min(bytes.size() - at, SuperblockFile::kSlotBytes)}));
+  }
   return bytes;
 }
 
@@ -52,7 +64,7 @@ Result<Bytes> read_slot(env::File& file, std::uint64_t offset) {
 
 Result<pb::Superblock> SuperblockFile::read(bool will_write) {
   const Result<Bytes> first_bytes = read_slot(*file_, 0);
-  const Result<Bytes> second_bytes = read_slot(*file_, kSlotBytes);
+  const Result<Bytes> second_bytes = read_slot(*file_, 1);
   const auto first = first_bytes ? intact_slot(*first_bytes) : std::nullopt;
   const auto second = second_bytes ? intact_slot(*second_bytes) : std::nullopt;
   if (!second) TRY(first_bytes);
@@ -78,24 +90,30 @@ Result<pb::Superblock> SuperblockFile::read(bool will_write) {
 }
 
 Status SuperblockFile::write(ByteView serialized) {
-  if (sizeof(SlotHeader) + serialized.size() > kSlotBytes) {
-    return fail("superblock {} cannot hold {} bytes: the shard has too many volumes", path_,
-                serialized.size());
-  }
   const SlotHeader header{.body_bytes = static_cast<std::uint32_t>(serialized.size()),
                           .sequence = ++sequence_};
   Bytes slot(reinterpret_cast<const char*>(&header), sizeof header);
   slot.append(serialized);
-  const std::uint64_t checksum = checksum_of(slot);
+  const std::uint64_t checksum = seal_of(slot);
   std::memcpy(slot.data(), &checksum, sizeof checksum);
+  reserve_beyond(slot.size());
   TRY(write_slot(0, slot));
   return write_slot(1, slot);
 }
 
+// So that the contents can double on a full disk. If it is full already, the next save tries again.
+void SuperblockFile::reserve_beyond(std::uint64_t slot_bytes) {
+  const std::uint64_t wanted = round_up(2 * slot_bytes, kSlotBytes);
+  if (wanted > reserved_ && file_->allocate({2 * reserved_, 2 * (wanted - reserved_)}))
+    reserved_ = wanted;
+}
+
 Status SuperblockFile::write_slot(int index, ByteView slot) {
   // In whole sectors, or the kernel would first read one, and it may be bad.
-  const Bytes padding(-slot.size() % env::kSectorBytes, '\0');
-  TRY(file_->write(index * kSlotBytes, Bytes(slot) + padding));
+  const Bytes padded = Bytes(slot) + Bytes(-slot.size() % env::kSectorBytes, '\0');
+  for (std::uint64_t at = 0; at < padded.size(); at += kSlotBytes) {
+    TRY(file_->write(offset_of(index, at), ByteView(padded).substr(at, kSlotBytes)));
+  }
   return file_->sync();
 }
 

@@ -16,6 +16,7 @@ namespace tidemark::store {
 // Every call blocks.
 class SuperblockFile {
  public:
+  // The file has a piece of this size for each slot in turn, as many as the contents need.
   static constexpr std::uint64_t kSlotBytes = 256 * kKiB;
 
   SuperblockFile(std::shared_ptr<env::File> file, std::string path)
@@ -30,11 +31,13 @@ class SuperblockFile {
 
  private:
   Result<pb::Superblock> read(bool will_write);
+  void reserve_beyond(std::uint64_t slot_bytes);
   Status write_slot(int index, ByteView slot);
 
   std::shared_ptr<env::File> file_;
   std::string path_;
   std::uint64_t sequence_ = 0;
+  std::uint64_t reserved_ = kSlotBytes;  // For each slot.
 };
 
 // Loop thread only. Changes to contents() become durable together, at the next save.

@@ -26,15 +26,6 @@ TEST_F(Faults, AdoptedFileKeepsItsNameThroughAPowerCut) {
   EXPECT_EQ(read({volume_id("mail"), 0, 4}), "kept");
 }
 
-TEST_F(Faults, LargeStateIsKeptAndOneThatCannotFitStopsTheStore) {
-  const Bytes large = pattern(1, 200 * kKiB);
-  ASSERT_TRUE(save_state(large));
-  ASSERT_FALSE(save_state(pattern(2, kMiB)));
-  EXPECT_THAT(failure.value_or(Error{}).message, HasSubstr("too many volumes"));
-  restart();
-  EXPECT_TRUE(store->state() == large);
-}
-
 class BrokenObserver final : public ApplyObserver {
  public:
   explicit BrokenObserver(bool lets_apply) : lets_apply_(lets_apply) {}
