@@ -108,7 +108,8 @@ Status Recorder::attempt(int& failures, absl::FunctionRef<Status()> work) {
     return {};
   }
   const Hold::Kind kind = firmest_of(log_->contents().holds);
-  if (kind != Hold::Kind::kView && (is_pledged_ || env::is_shortage(outcome.error()))) {
+  if (kind != Hold::Kind::kView && (is_pledged_ || env::is_shortage(outcome.error()) ||
+                                    outcome.error().code == store::kPageInDoubt)) {
     return outcome;
   }
   if (kind == Hold::Kind::kSnapshot && ++failures < kMostFailuresForASnapshot) return outcome;

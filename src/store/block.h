@@ -11,7 +11,8 @@
 namespace tidemark::store {
 
 inline constexpr std::uint64_t kBlockBytes = 4 * kKiB;
-inline constexpr int kBadBlock = EILSEQ;  // The code of a read that met a bad block or a mark.
+inline constexpr int kBadBlock = EILSEQ;     // The code of a read that met a bad block or a mark.
+inline constexpr int kPageInDoubt = EAGAIN;  // Its checksum cannot be read for now; see sum_tree.h.
 
 constexpr std::uint64_t blocks_to_hold(std::uint64_t bytes) {
   return (bytes + kBlockBytes - 1) / kBlockBytes;

@@ -21,7 +21,8 @@ Result<AtRest> read_at_rest(const Volumes& volumes, const Extent& extent) {
     return fail("{} bytes at offset {} are not whole blocks", extent.length, extent.offset);
   }
   Bytes content(blocks_to_hold(extent.length) * kBlockBytes, '\0');
-  auto facts = (*volume)->read_blocks(extent.offset / kBlockBytes, content);
+  auto facts = (*volume)->read_blocks(extent.offset / kBlockBytes, content,
+                                      Volume::Unreadable::kIsToBeMended);
   TRY(facts);
   content.resize(extent.length);
   return AtRest{std::move(content), std::move(*facts)};

@@ -49,7 +49,8 @@ Result<std::vector<std::uint64_t>> sampled_blocks(Volume& volume) {
 struct Sample {
   std::uint64_t alike = 0;
   std::uint64_t unlike = 0;
-  std::uint64_t blanked = 0;  // They should have data.
+  std::uint64_t blanked = 0;   // They should have data.
+  std::uint64_t in_doubt = 0;  // Their checksums cannot be read for now.
   bool has_data = false;
 };
 
@@ -64,8 +65,12 @@ Result<Sample> sample_of(Volume& volume, const SumRuns& written) {
     if (!read && env::is_unreadable_place(read.error())) continue;
     TRY(read);
     Sum expected;
-    TRY(volume.sums().get(block, {&expected, 1}));
     sample.has_data |= !is_zeroes(content);
+    if (const Status got = volume.sums().get(block, {&expected, 1}); !got) {
+      if (got.error().code != kPageInDoubt) TRY(got);
+      ++sample.in_doubt;
+      continue;
+    }
     if (expected == kNoSumYet || expected == kUnsettled) continue;
     const bool is_alike = expected.has_checksum() && expected.checksum() == block_sum(content);
     if (!is_alike && !written.within(block, block + 1).empty()) continue;
@@ -170,8 +175,9 @@ Result<RollCall::Found> RollCall::check(const VolumeSpec& spec, const std::strin
   if (is_own && !has_unknown) return Found{identity};
   const auto listed = written_.find(volume.serial());
   const SumRuns written = listed == written_.end() ? SumRuns() : listed->second;
-  const auto sample = sample_of(volume, written);
+  auto sample = sample_of(volume, written);
   TRY(sample);
+  if (!is_own) sample->unlike += sample->in_doubt;
   // The sample has its checksums before the rest, so it cannot vouch for a copy of that.
   const bool may_be_copy = is_same || !has_unknown;
   if (is_own || !sample->has_data ||

@@ -194,7 +194,7 @@ Result<Scrubber::Step> Scrubber::take_step(Volume& volume, bool has_replayed, bo
   Step step;
   std::uint64_t end = first;
   if (first < blocks) {
-    TRY(volume.heal_sums(first));
+    TRY(volume.sums().heal(first));
     const auto passed = volume.pass_without_reading(first, blocks);
     TRY(passed);
     end = *passed;

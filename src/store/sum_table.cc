@@ -2,6 +2,14 @@
 
 namespace tidemark::store {
 
+SumTable::SumTable(const env::Clock& clock, std::shared_ptr<env::File> file,
+                   std::shared_ptr<SumPageCache> cache, Sum root, Hooks hooks)
+    : file_(std::move(file)),
+      hooks_(std::move(hooks)),
+      tree_(file_, std::move(cache),
+            {clock, std::bind_front(&SumTable::guess_leaf, this), hooks_.on_healed}),
+      root_(root) {}
+
 SumTable::View SumTable::view(std::uint64_t first, std::uint64_t end, std::size_t max_runs) {
   const std::scoped_lock lock(mutex_);
   View seen{root_, frozen_.within(first, end, max_runs)};
@@ -21,7 +29,15 @@ Sum SumTable::visit_changes(absl::FunctionRef<void(const SumRuns&)> visit) {
   return root_;
 }
 
-// In both of these, later checkpoints may have reused the slots of an outdated root.
+Result<std::optional<SumTree::Leaf>> SumTable::leaf_of(Sum root, std::uint64_t block,
+                                                       SumTree::Wait wait) {
+  auto leaf = tree_.leaf_of(root, block, wait);
+  if (!leaf || *leaf || this->root() != root) return leaf;
+  if (wait == SumTree::Wait::kNo) return fail("a page of checksums must be healed");
+  const std::scoped_lock lock(merging_);
+  if (this->root() != root) return std::nullopt;
+  return tree_.heal(root, block);
+}
 
 Status SumTable::get(std::uint64_t first, std::span<Sum> out, SumTree::Wait wait) {
   const std::uint64_t end = first + out.size();
@@ -35,10 +51,10 @@ Status SumTable::get(std::uint64_t first, std::span<Sum> out, SumTree::Wait wait
   for (std::uint64_t block = first; block < end; ++block) {
     if (out[block - first] != kUnchanged) continue;
     if (block >= leaf.end) {
-      auto next = tree_.leaf_of(seen.root, block, wait);
+      auto next = leaf_of(seen.root, block, wait);
       TRY(next);
-      leaf = std::move(*next);
-      if (leaf.sum == kSumLost && root() != seen.root) return get(first, out, wait);
+      if (!*next) return get(first, out, wait);
+      leaf = std::move(**next);
     }
     out[block - first] = leaf.at(block);
   }
@@ -51,9 +67,13 @@ Result<SumRun> SumTable::run_at(std::uint64_t first, std::uint64_t end) {
     if (run->first == first) return SumRun{first, std::min(end, run->end), run->sum};
     end = std::min(end, run->first);
   }
-  const auto leaf = tree_.leaf_of(seen.root, first);
-  TRY(leaf);
-  if (leaf->sum == kSumLost && root() != seen.root) return run_at(first, end);
+  const auto found = leaf_of(seen.root, first, SumTree::Wait::kYes);
+  if (!found && found.error().code == kPageInDoubt) {
+    return SumRun{first, std::min(end, (first / kSumsInPage + 1) * kSumsInPage), kSumLost};
+  }
+  TRY(found);
+  const std::optional<SumTree::Leaf>& leaf = *found;
+  if (!leaf) return run_at(first, end);
   end = std::min(end, leaf->end);
   SumRun run{first, leaf->page ? first + 1 : end, leaf->at(first)};
   while (run.end < end && leaf->at(run.end) == run.sum) ++run.end;
@@ -77,29 +97,40 @@ std::size_t SumTable::unwritten_runs() {
   return frozen_.size() + recent_.size();
 }
 
-Result<bool> SumTable::heal(std::uint64_t block,
-                            const std::function<Status(std::uint64_t, std::span<char>)>& read) {
+Status SumTable::heal(std::uint64_t block) {
   const std::scoped_lock lock(merging_);
-  // The root confirms the guess, so it is right only if the volume is.
-  return tree_.heal(root(), block, [&](std::uint64_t first, SumPage& page) -> Status {
-    Bytes content(kSumsInPage * kBlockBytes, '\0');
-    TRY(read(first, content));
-    const SumPage found = page;
-    const bool is_adopted = std::ranges::count_if(found, &Sum::is_adopted) > 1;
-    for (std::uint64_t index = 0; index < kSumsInPage; ++index) {
-      const BlockSum sum = block_sum(ByteView(content).substr(index * kBlockBytes, kBlockBytes));
-      if (!is_adopted) {
-        page[index] = Sum::known(sum);
-      } else if (found[index] != kNoSumYet && found[index].checksum() != sum) {
-        page[index] = found[index].is_adopted() ? Sum::adopted(sum) : Sum::known(sum);
-      }
+  TRY(tree_.heal(root(), block));
+  return {};
+}
+
+void SumTable::forget_guesses() {
+  const std::scoped_lock lock(merging_);
+  tree_.forget_guesses();
+}
+
+// The root confirms a guess, so it is right only if the volume is. Blocks do not show whether their
+// checksums were adopted.
+Result<std::vector<SumPage>> SumTable::guess_leaf(std::uint64_t first, const SumPage& found) {
+  Bytes content(kSumsInPage * kBlockBytes, '\0');
+  TRY(hooks_.read_blocks(first, content));
+  SumPage written;
+  SumPage adopted;
+  SumPage as_found = found;
+  for (std::uint64_t index = 0; index < kSumsInPage; ++index) {
+    const BlockSum sum = block_sum(ByteView(content).substr(index * kBlockBytes, kBlockBytes));
+    written[index] = Sum::known(sum);
+    adopted[index] = Sum::adopted(sum);
+    if (found[index] == kNoSumYet) continue;
+    as_found[index] = found[index].is_adopted() ? adopted[index] : written[index];
+  }
+  std::vector guesses{written, adopted, as_found};
+  // The volume no longer has what the page says of these.
+  for (const SumRun& run : view(first, first + kSumsInPage).changes) {
+    for (SumPage& guess : guesses) {
+      std::copy_n(&found[run.first - first], run.end - run.first, &guess[run.first - first]);
     }
-    // The volume no longer has what the page says of these.
-    for (const SumRun& run : view(first, first + kSumsInPage).changes) {
-      std::copy_n(&found[run.first - first], run.end - run.first, &page[run.first - first]);
-    }
-    return {};
-  });
+  }
+  return guesses;
 }
 
 bool SumTable::freeze() {

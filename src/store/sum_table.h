@@ -1,5 +1,6 @@
 // A volume's checksums as they are now: recent changes in memory, over those that a checkpoint is
 // writing, over the tree. Any thread may call; all but set() and freeze() may block.
+// Whatever meets a damaged page heals it first.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -10,11 +11,18 @@ namespace tidemark::store {
 
 class SumTable {
  public:
-  SumTable(std::shared_ptr<env::File> file, std::shared_ptr<SumPageCache> cache, Sum root)
-      : file_(file), tree_(std::move(file), std::move(cache)), root_(root) {}
+  struct Hooks {
+    std::function<Status(std::uint64_t first, std::span<char>)> read_blocks;  // Of the volume.
+    std::function<void()> on_healed;
+  };
 
+  SumTable(const env::Clock& clock, std::shared_ptr<env::File> file,
+           std::shared_ptr<SumPageCache> cache, Sum root, Hooks hooks);
+
+  // Fails with kPageInDoubt below such a page.
   Status get(std::uint64_t first, std::span<Sum> out, SumTree::Wait wait = SumTree::Wait::kYes);
-  // Some blocks from `first` on, and before `end`, that have the same entry.
+  // Some blocks from `first` on, and before `end`, that have the same entry. It gives kSumLost also
+  // below a page in doubt, so nothing may be written on its word.
   Result<SumRun> run_at(std::uint64_t first, std::uint64_t end);
   void prefetch(std::span<const SumRun> sorted);
   void set(const SumRun& run);
@@ -24,9 +32,9 @@ class SumTable {
   Sum visit_changes(absl::FunctionRef<void(const SumRuns&)> visit);
   std::size_t unfrozen_runs();
   std::size_t unwritten_runs();
-  // True if it wrote a damaged page above `block` again. `read` fills whole blocks from the volume.
-  Result<bool> heal(std::uint64_t block,
-                    const std::function<Status(std::uint64_t first, std::span<char>)>& read);
+  // Also finds damage above `block` that the pages in memory hide.
+  Status heal(std::uint64_t block);
+  void forget_guesses();
 
   // --- A checkpoint's steps, in order. After a failed write, begin again with freeze().
   // False if nothing differs from the tree.
@@ -43,8 +51,12 @@ class SumTable {
     std::vector<SumRun> changes;
   };
   View view(std::uint64_t first, std::uint64_t end, std::size_t max_runs = SIZE_MAX);
+  // None if `root` is outdated, and later checkpoints may have reused its slots.
+  Result<std::optional<SumTree::Leaf>> leaf_of(Sum root, std::uint64_t block, SumTree::Wait wait);
+  Result<std::vector<SumPage>> guess_leaf(std::uint64_t first, const SumPage& found);
 
   std::shared_ptr<env::File> file_;
+  Hooks hooks_;
   SumTree tree_;
   std::mutex merging_;  // Held to write to the tree.
   std::mutex mutex_;    // For the rest.

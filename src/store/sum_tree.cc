@@ -8,6 +8,8 @@ namespace tidemark::store {
 namespace {
 
 constexpr int kReadTries = 3;
+// With one page. A checkpoint that needs it waits this long, so writes do once the journal is full.
+constexpr Nanos kPatience = 1min;
 
 std::span<char> bytes_of(SumPage& page) {
   return {reinterpret_cast<char*>(page.data()), sizeof page};
@@ -35,6 +37,26 @@ bool correct_one_bit(SumPage& page, Sum entry) {
     }
   }
   return false;
+}
+
+// `load` gives a node's page, or null for one that is lost.
+Result<SumTree::Leaf> descend(Sum root, std::uint64_t block, auto load) {
+  using Leaf = SumTree::Leaf;
+  SumTree::Node node{root};
+  while (node.entry.is_page()) {
+    auto page = load(node);
+    TRY(page);
+    if (!*page) return Leaf{node.first, node.end(), kSumLost};
+    if (node.level == 1) return Leaf{node.first, node.end(), {}, std::move(*page)};
+    std::uint64_t index = node.index_of(block);
+    const SumTree::Node child = node.child(**page, index);
+    if (!child.entry.is_page()) {
+      while (index + 1 < kSumsInPage && (**page)[index + 1] == child.entry) ++index;
+      return Leaf{child.first, node.child(**page, index).end(), child.entry};
+    }
+    node = child;
+  }
+  return Leaf{node.first, node.end(), node.entry};
 }
 
 }  // namespace
@@ -74,22 +96,16 @@ void SumTree::start_loading(const Node& node) const {
   if (!cache_->find(node.entry)) file_->prefetch({node.offset(node.entry.slot()), sizeof(SumPage)});
 }
 
-Result<SumTree::Leaf> SumTree::leaf_of(Sum root, std::uint64_t block, Wait wait) const {
-  Node node{root};
-  while (node.entry.is_page()) {
-    auto page = load(node, wait);
-    TRY(page);
-    if (!*page) return Leaf{node.first, node.end(), kSumLost};
-    if (node.level == 1) return Leaf{node.first, node.end(), {}, std::move(*page)};
-    std::uint64_t index = node.index_of(block);
-    const Node child = node.child(**page, index);
-    if (!child.entry.is_page()) {
-      while (index + 1 < kSumsInPage && (**page)[index + 1] == child.entry) ++index;
-      return Leaf{child.first, node.child(**page, index).end(), child.entry};
-    }
-    node = child;
-  }
-  return Leaf{node.first, node.end(), node.entry};
+Result<std::optional<SumTree::Leaf>> SumTree::leaf_of(Sum root, std::uint64_t block,
+                                                      Wait wait) const {
+  bool is_damaged = false;
+  auto leaf = descend(root, block, [&](const Node& node) {
+    Result<Page> page = load(node, wait);
+    is_damaged = page && !*page;
+    return page;
+  });
+  TRY(leaf);
+  return is_damaged ? std::nullopt : std::optional(std::move(*leaf));
 }
 
 void SumTree::prefetch(Sum root, std::span<const SumRun> runs) const {
@@ -108,6 +124,7 @@ void SumTree::prefetch_level(const Node& node, int level, std::span<const SumRun
 }
 
 Result<Sum> SumTree::merge(Sum root, std::span<const SumRun> runs) {
+  forget_guesses();
   return runs.empty() ? root : merge_below({root}, runs);
 }
 
@@ -116,6 +133,7 @@ Result<Sum> SumTree::merge_below(const Node& node, std::span<const SumRun> runs)
   std::shared_ptr<const SumPage> old;
   if (node.entry.is_page()) {
     auto loaded = load(node, Wait::kYes);
+    if (loaded && !*loaded) loaded = restore(node);
     TRY(loaded);
     old = std::move(*loaded);
   }
@@ -151,26 +169,71 @@ Result<Sum> SumTree::merge_below(const Node& node, std::span<const SumRun> runs)
   return entry;
 }
 
-Result<bool> SumTree::heal(Sum root, std::uint64_t block, const Guess& guess) {
-  bool has_healed = false;
-  SumPage page;
-  for (Node node{root}; node.entry.is_page(); node = node.child(page, node.index_of(block))) {
-    const std::uint64_t offset = node.offset(node.entry.slot());
-    if (file_->read(offset, bytes_of(page)) && is_named_by(page, node.entry)) continue;
-    if (const auto cached = cache_->find(node.entry)) {
-      page = *cached;
-    } else if (node.entry == hopeless_) {
-      break;
-    } else if (!correct_one_bit(page, node.entry) &&
-               (node.level > 1 || !guess(node.first, page) || !is_named_by(page, node.entry))) {
-      hopeless_ = node.entry;
-      break;
+Result<SumTree::Leaf> SumTree::heal(Sum root, std::uint64_t block) {
+  return descend(root, block, std::bind_front(&SumTree::restore, this));
+}
+
+// Null if the page is lost.
+Result<SumTree::Page> SumTree::restore(const Node& node) {
+  const std::uint64_t offset = node.offset(node.entry.slot());
+  const auto page = std::make_shared<SumPage>();
+  const Status read = file_->read(offset, bytes_of(*page));
+  if (read && is_named_by(*page, node.entry)) return page;
+  if (const Page cached = cache_->find(node.entry)) {
+    *page = *cached;
+  } else if (node.entry == hopeless_) {
+    return nullptr;
+  } else if (!read || !correct_one_bit(*page, node.entry)) {
+    if (!read) page->fill({});
+    const auto guesses =
+        node.level == 1 ? healing_.guess(node.first, *page) : std::vector<SumPage>();
+    for (const SumPage& guess : guesses.value_or(std::vector<SumPage>())) {
+      if (is_named_by(guess, node.entry)) *page = guess;
     }
-    TRY(file_->write(offset, view_of(page)));
-    TRY(file_->sync());
-    has_healed = true;
+    if (!is_named_by(*page, node.entry)) {
+      if (read && guesses) {
+        hopeless_ = node.entry;
+      } else {
+        TRY(check_may_give_up(node, read ? guesses.error() : read.error()));
+      }
+      return nullptr;
+    }
   }
-  return has_healed;
+  doubts_.erase(node.place);
+  cache_->keep(node.entry, page);
+  TRY(file_->write(offset, view_of(*page)));
+  TRY(file_->sync());
+  healing_.on_healed();
+  return page;
+}
+
+Status SumTree::check_may_give_up(const Node& node, const Error& read_error) {
+  const Nanos now = healing_.clock.steady();
+  std::erase_if(doubts_,
+                [&](const auto& one) { return now - one.second.last_failure > kPatience; });
+  Doubt& doubt = doubts_.try_emplace(node.place, now, now).first->second;
+  doubt.last_failure = now;
+  if (now - doubt.since >= kPatience) {
+    if (!fails_everywhere()) return {};
+    doubt.since = now;
+  }
+  return std::unexpected(
+      Error{fmt::format("a page of checksums cannot be had for now: {}", read_error.message),
+            kPageInDoubt});
+}
+
+// Such a disk may come back, and says nothing against one page.
+bool SumTree::fails_everywhere() const {
+  const Result<std::uint64_t> size = file_->size();
+  if (!size) return true;
+  const std::uint64_t last = std::max<std::uint64_t>(*size / sizeof(SumPage), 1) - 1;
+  SumPage page;
+  return std::ranges::none_of(
+      std::array{std::uint64_t{0}, last / 2, last}, [&](std::uint64_t index) {
+        // A hole is read without the device.
+        const auto data = file_->next_data(index * sizeof page);
+        return data && *data && file_->read((*data)->offset, bytes_of(page));
+      });
 }
 
 }  // namespace tidemark::store

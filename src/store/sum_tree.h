@@ -3,13 +3,17 @@
 // space. Calls block, and may come from any thread.
 //
 // Invariant: each page has two slots, and merge() writes only those that its root does not name.
+//
+// A page counts as lost only once heal() has failed to find it. While a read error may be the
+// cause, the page is *in doubt* instead, and whatever would give it up fails with kPageInDoubt.
 #pragma once
 
 #include <array>
+#include <map>
 #include <memory>
 #include <mutex>
 
-#include "env/disk.h"
+#include "env/env.h"
 #include "store/sum.h"
 
 namespace tidemark::store {
@@ -79,32 +83,51 @@ class SumTree {
 
     Sum at(std::uint64_t block) const { return page ? (*page)[block - first] : sum; }
   };
-  // Guesses a damaged page, which comes as it was read, from the blocks that begin at `first`.
-  using Guess = std::function<Status(std::uint64_t first, SumPage& page)>;
+  struct Healing {
+    const env::Clock& clock;
+    // What a damaged leaf may have been, by the blocks that begin at `first`.
+    std::function<Result<std::vector<SumPage>>(std::uint64_t first, const SumPage& found)> guess;
+    std::function<void()> on_healed;
+  };
 
-  SumTree(std::shared_ptr<env::File> file, std::shared_ptr<SumPageCache> cache)
-      : file_(std::move(file)), cache_(std::move(cache)) {}
+  SumTree(std::shared_ptr<env::File> file, std::shared_ptr<SumPageCache> cache, Healing healing)
+      : file_(std::move(file)), cache_(std::move(cache)), healing_(std::move(healing)) {}
 
-  // All below a damaged page is kSumLost. With kNo, it fails where it would wait for the device.
-  Result<Leaf> leaf_of(Sum root, std::uint64_t block, Wait wait = Wait::kYes) const;
+  // None if a page above `block` needs heal(). With kNo, it fails where it would wait for the
+  // device.
+  Result<std::optional<Leaf>> leaf_of(Sum root, std::uint64_t block, Wait wait) const;
   // Starts reading the pages of these sorted runs, one level at a time.
   void prefetch(Sum root, std::span<const SumRun> runs) const;
+
+  // --- One of these at a time.
   // Writes a tree that has the sorted `runs` laid over that of `root`. Does not sync.
   Result<Sum> merge(Sum root, std::span<const SumRun> runs);
-  // Checks the pages above `block` on the disk, and writes a damaged one again if memory still has
-  // it or `guess` finds it. True if it did. Not during a merge().
-  Result<bool> heal(Sum root, std::uint64_t block, const Guess& guess);
+  // Checks the pages above `block` on the disk, and writes a damaged one again if it can be found.
+  // All below one that is lost is kSumLost.
+  Result<Leaf> heal(Sum root, std::uint64_t block);
+  void forget_guesses() { hopeless_ = {}; }  // A guess may be better now.
 
   // The page that a node names. Null if it is damaged, or its slot has been used again.
   Result<std::shared_ptr<const SumPage>> load(const Node& node, Wait wait = Wait::kYes) const;
   void start_loading(const Node& node) const;
 
  private:
+  using Page = std::shared_ptr<const SumPage>;
+  struct Doubt {
+    Nanos since;
+    Nanos last_failure;
+  };
+
+  Result<Page> restore(const Node& node);
+  Status check_may_give_up(const Node& node, const Error& read_error);
+  bool fails_everywhere() const;
   void prefetch_level(const Node& node, int level, std::span<const SumRun> runs) const;
   Result<Sum> merge_below(const Node& node, std::span<const SumRun> runs);
 
   std::shared_ptr<env::File> file_;
   std::shared_ptr<SumPageCache> cache_;
+  Healing healing_;
+  std::map<std::uint64_t, Doubt> doubts_;  // By place.
   Sum hopeless_;  // The last page that heal() could not find, which it does not try again.
 };
 

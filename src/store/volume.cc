@@ -46,14 +46,19 @@ class Aligned {
 
 }  // namespace
 
-Volume::Volume(Parts parts)
+Volume::Volume(const env::Clock& clock, Parts parts)
     : id_(parts.id),
       name_(std::move(parts.name)),
       serial_(parts.record.serial()),
       size_(parts.size),
       file_(std::move(parts.file)),
       sums_file_(std::move(parts.sums_file)),
-      sums_(sums_file_, std::move(parts.cache), Sum{parts.record.root()}),
+      sums_(clock, sums_file_, std::move(parts.cache), Sum{parts.record.root()},
+            {std::bind_front(&Volume::read_raw, this),
+             [this] {
+               ++tally_->found;
+               ++tally_->mended;
+             }}),
       tally_(std::move(parts.tally)),
       strangers_(std::move(parts.strangers)),
       cut_short_(std::move(parts.cut_short)),
@@ -255,7 +260,10 @@ Result<BlockFacts> Volume::look_again(std::uint64_t block, std::span<char> out,
   const Status status = read_raw(block, out);
   TRY(check_length());
   Sum expected;
-  TRY(get_expected(block, {&expected, 1}));
+  if (const Status got = get_expected(block, {&expected, 1}); !got) {
+    if (got.error().code != kPageInDoubt || unreadable != Unreadable::kIsToBeMended) TRY(got);
+    expected = kSumLost;
+  }
   auto unplaced = unplaced_.read(block, expected.checksum());
   TRY(unplaced);
   if (*unplaced && (!status || block_sum(view_of(out)) != expected.checksum())) {
@@ -300,7 +308,10 @@ Result<std::vector<BlockFacts>> Volume::read_blocks(std::uint64_t first, std::sp
   std::vector<Sum> expected(out.size() / kBlockBytes);
   if (!get_expected(first, expected, SumTree::Wait::kNo)) {
     file_->prefetch({first * kBlockBytes, out.size()});  // So that the two waits overlap.
-    TRY(get_expected(first, expected));
+    if (const Status got = get_expected(first, expected); !got) {
+      if (got.error().code != kPageInDoubt) TRY(got);
+      std::ranges::fill(expected, kSumLost);  // So each block gets a second look.
+    }
   }
   const bool is_read = read_raw(first, out).has_value();
   if (std::ranges::count(expected, kNoSumYet) != 0) {
@@ -309,15 +320,10 @@ Result<std::vector<BlockFacts>> Volume::read_blocks(std::uint64_t first, std::sp
   }
   std::vector<BlockFacts> all;
   all.reserve(expected.size());
-  std::uint64_t healed_end = 0;
   for (std::uint64_t index = 0; index < expected.size(); ++index) {
     const std::uint64_t block = first + index;
     const std::span<char> content = block_in(out, index);
     Result<BlockFacts> facts = judge(block, expected[index], view_of(content));
-    if (expected[index] == kSumLost && block >= healed_end) {
-      TRY(heal_sums(block));
-      healed_end = (block / kSumsInPage + 1) * kSumsInPage;
-    }
     if (!is_read || !is_sound(*facts) || is_listed(block)) {
       facts = look_again(block, content, unreadable);
     }
@@ -344,7 +350,9 @@ bool Volume::is_listed(std::uint64_t block) const {
 Status Volume::read(std::uint64_t offset, std::span<char> out, OnBad on_bad) {
   if (out.empty()) return {};
   Aligned aligned(offset, out);
-  const auto all = read_blocks(offset / kBlockBytes, aligned.blocks());
+  const auto all =
+      read_blocks(offset / kBlockBytes, aligned.blocks(),
+                  on_bad == OnBad::kFail ? Unreadable::kIsToBeMended : Unreadable::kIsBad);
   TRY(all);
   const auto bad = std::ranges::find_if_not(*all, is_sound);
   if (bad != all->end() && on_bad == OnBad::kFail) {
@@ -417,6 +425,15 @@ Result<std::optional<env::Range>> Volume::next_data(env::Range range) {
     block = run->end;
   }
   return std::nullopt;
+}
+
+// Those that it covers whole are replaced whole.
+Status Volume::heal_leaves_under(env::Range range) {
+  const std::uint64_t first = range.offset / kBlockBytes;
+  const std::uint64_t last = (range.offset + range.length - 1) / kBlockBytes;
+  TRY(sums_.run_at(first, first + 1));
+  if (last / kSumsInPage != first / kSumsInPage) TRY(sums_.run_at(last, last + 1));
+  return {};
 }
 
 Result<bool> Volume::keep_out_of_place(std::uint64_t block, ByteView data) {
@@ -590,6 +607,7 @@ Status Volume::redo(std::span<const Intent> intents) {
     sums_.set({block, block + 1, intent.sum});
     if (!rule_holds("partial-write-blesses-nothing")) sums_.set({block, block + 1, kUnsettled});
   }
+  sums_.forget_guesses();  // They did not know which blocks have changed.
   return {};
 }
 
@@ -669,16 +687,6 @@ Result<std::uint64_t> Volume::pass_without_reading(std::uint64_t first, std::uin
   }
   unlist(first, end);
   return end;
-}
-
-Status Volume::heal_sums(std::uint64_t block) {
-  const auto healed = sums_.heal(
-      block, [this](std::uint64_t first, std::span<char> out) { return read_raw(first, out); });
-  TRY(healed);
-  if (!*healed) return {};
-  ++tally_->found;
-  ++tally_->mended;
-  return {};
 }
 
 std::optional<Volume::Frozen> Volume::freeze() {

@@ -57,9 +57,11 @@ class Volume {
     Unplaced unplaced;
     std::uint64_t store_id = 0;
   };
-  enum class Unreadable : std::uint8_t { kIsBad, kFails };
+  // How a read takes a block that cannot be read. Below a page of checksums that is in doubt it
+  // fails, since a mark would outlast the doubt, except with kIsToBeMended.
+  enum class Unreadable : std::uint8_t { kIsBad, kFails, kIsToBeMended };
 
-  explicit Volume(Parts parts);
+  Volume(const env::Clock& clock, Parts parts);
   ~Volume() { tally_->dirty_bytes -= dirty_bytes_; }
 
   // --- These never block.
@@ -112,7 +114,9 @@ class Volume {
   Result<std::optional<env::Range>> next_data(env::Range range);
 
   // --- Writing, on the applier's worker, once the intent is durable.
-  // But this comes first, for a whole block that holds a mark. If writing it could destroy what the
+  // But these two come first. A damaged leaf can be worked out only from the blocks that it covers.
+  Status heal_leaves_under(env::Range range);
+  // For a whole block that holds a mark. If writing it could destroy what the
   // mark stands for, it is durably kept elsewhere, and the result is true.
   Result<bool> keep_out_of_place(std::uint64_t block, ByteView data);
   // A write that is not `replayed` after a crash names its checksums, or rot would pass for it.
@@ -134,8 +138,6 @@ class Volume {
   // Checks or adopts the blocks from `first` on that lie in a hole, or lists those whose checksums
   // are lost. Gives their end.
   Result<std::uint64_t> pass_without_reading(std::uint64_t first, std::uint64_t end);
-  // Writes again the damaged checksum pages above `block`, if it can.
-  Status heal_sums(std::uint64_t block);
   // Past its end a file reads as zeroes, and so does a device that has died. A file that was cut
   // short gets its length back, and what it held counts as lost. For a device this fails.
   Status check_length();

@@ -174,6 +174,7 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   TRY(unplaced);
   const CutShort cut_short(env.disk, options.folder, spec.name);
   entry.volume = std::make_shared<Volume>(
+      env.clock,
       Volume::Parts{volume_id(spec.name), spec.name, spec.size, *file, *sums_file, record, cache_,
                     tally_, std::make_shared<Strangers>(env.disk, options.folder, spec.name),
                     cut_short, std::move(*unplaced), store_id_});

@@ -55,7 +55,7 @@ WritePlan::WritePlan(std::shared_ptr<Volume> volume, std::span<const Change> cha
   blocks.reserve(parts_.size());
   for (const auto& [block, parts] : parts_) blocks.push_back({block, block + 1});
   volume_->prefetch(blocks);
-  // The next checkpoint needs these. Read now, they do not all come at once then.
+  // complete() needs these, and so does the next checkpoint.
   blocks.clear();
   for (const BlockWrite& write : writes_) {
     const std::uint64_t first = write.range.offset / kBlockBytes;
@@ -83,6 +83,7 @@ Status WritePlan::complete(Volume::Unreadable unreadable) {
     TRY(spare_named_blocks(write, unreadable));
   }
   for (const auto& [block, parts] : parts_) TRY(complete_block(block, parts, unreadable));
+  for (const BlockWrite& write : writes_) TRY(volume_->heal_leaves_under(write.range));
   for (const BlockWrite& write : std::exchange(writes_, {})) TRY(add_sparing_unreadable(write));
   return {};
 }
