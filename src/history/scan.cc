@@ -24,6 +24,7 @@ struct Scanner::Course {
 
   Status start_reading(View& view, store::Image& image, std::uint64_t bytes) {
     std::vector<Extent> blocks;
+    std::vector<Extent> runs;
     while (started_until < left.end() && started.size() * block_bytes < bytes) {
       if (started_until >= data_end) {
         const auto run =
@@ -38,6 +39,9 @@ struct Scanner::Course {
           {left.volume, started_until, std::min(block_bytes, left.end() - started_until)});
       const Extent& block = started.back();
       started_until = block.end();
+      if (runs.empty() || runs.back().end() != block.offset)
+        runs.push_back({block.volume, block.offset});
+      runs.back().length += block.length;
       if (started.size() * block_bytes <= 2 * kTurnBytes) {
         blocks.push_back(block);
       } else if (to_warm.empty() || to_warm.back().end() != block.offset ||
@@ -47,6 +51,7 @@ struct Scanner::Course {
         to_warm.back().length += block.length;
       }
     }
+    image.evict(runs);  // The cache would hide what has decayed on the disk.
     view.prefetch(image, blocks);
     return {};
   }

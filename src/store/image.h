@@ -36,6 +36,8 @@ class Image {
   }
   // Starts reading all of these, so that the reads that follow do not wait one by one.
   virtual void prefetch(std::span<const Extent> /*extents*/) {}
+  // Has the next reads of these ask the device, and not its cache.
+  virtual void evict(std::span<const Extent> /*extents*/) {}
   // The first run within `extent` that may hold data. The rest before it reads as zeroes.
   virtual Result<std::optional<Extent>> next_data(const Extent& extent) = 0;
   // Fills in what is known without reading a block; see store/digest.h. To bound its work it may

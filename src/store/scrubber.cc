@@ -75,8 +75,16 @@ Result<std::uint64_t> check(Volume& volume, std::uint64_t first, std::uint64_t e
   Bytes content;
   resize_unfilled(content, range.length);
   const bool was_cached = !is_read_ahead && volume.file().read_cached(range.offset, content);
+  const Bytes cached = was_cached ? content : Bytes();
+  if (!is_read_ahead) volume.evict(range);
   const auto all = volume.read_blocks(first, content);
   TRY(all);
+  // The cache may have had the only sound copy.
+  for (std::uint64_t at = 0; at < cached.size(); at += kBlockBytes) {
+    if ((*all)[at / kBlockBytes].state != BlockState::kBad) continue;
+    const std::uint64_t length = std::min(kBlockBytes, volume.size() - range.offset - at);
+    TRY(volume.put_back(first + at / kBlockBytes, ByteView(cached).substr(at, length)));
+  }
   if (std::ranges::count(*all, BlockState::kUnknown, &BlockFacts::state) != 0) {
     TRY(volume.adopt(first, end, has_replayed));
   }
@@ -179,7 +187,9 @@ void Scrubber::read_ahead(const std::shared_ptr<Volume>& volume) {
       [=] {
         if (volume->record().scrub_next() * kBlockBytes >= to) return;  // The steps were quicker.
         const auto data = volume->file().next_data(from).value_or(std::nullopt);
-        if (data && data->offset < to) volume->file().prefetch({data->offset, to - data->offset});
+        if (!data || data->offset >= to) return;
+        volume->file().evict({data->offset, to - data->offset});
+        volume->file().prefetch({data->offset, to - data->offset});
       },
       {});
 }

@@ -27,6 +27,7 @@ class StagedImage final : public Image {
     return read({volume, offset, out.size()}, out, OnBad::kMark);
   }
   void prefetch(std::span<const Extent> extents) override { below_->prefetch(extents); }
+  void evict(std::span<const Extent> extents) override { below_->evict(extents); }
   Status mend(const Extent& extent, ByteView data) override { return below_->mend(extent, data); }
   Status sync() override { return below_->sync(); }
 

@@ -10,6 +10,7 @@ namespace tidemark::store {
 namespace {
 
 constexpr std::size_t kMostBadRuns = 16384;
+constexpr std::uint64_t kLargestCachePiece = 2 * kMiB;
 constexpr std::uint64_t kLongestDataRun = 2 * kSumsInPage;  // In blocks, to bound next_data().
 
 // Less than either is not worth a wait for the device.
@@ -392,6 +393,17 @@ void Volume::prefetch(std::span<const SumRun> runs) {
     file_->prefetch({run.first * kBlockBytes, (run.end - run.first) * kBlockBytes});
   }
   sums_.prefetch(runs);
+}
+
+// The kernel keeps a piece of its cache that reaches beyond the range.
+void Volume::evict(env::Range range) {
+  if (range.length == 0) return;
+  file_->evict(range);
+  for (const std::uint64_t edge : {range.offset, range.offset + range.length - 1}) {
+    if (char byte = 0; file_->read_cached(edge, {&byte, 1})) {
+      file_->evict({edge - edge % kLargestCachePiece, kLargestCachePiece});
+    }
+  }
 }
 
 Result<std::optional<env::Range>> Volume::next_data(env::Range range) {

@@ -110,6 +110,7 @@ class Volume {
   Status check_readable();
   // Starts reading these sorted runs of blocks, and their checksums.
   void prefetch(std::span<const SumRun> runs);
+  void evict(env::Range range);  // As in Image.
   // Comes from the checksums where there are any, so that lost data does not pass for a hole.
   Result<std::optional<env::Range>> next_data(env::Range range);
 

@@ -120,6 +120,13 @@ void Volumes::prefetch(std::span<const Extent> extents) {
   }
 }
 
+void Volumes::evict(std::span<const Extent> extents) {
+  for (const Extent& extent : extents) {
+    if (const auto holder = holder_of({extent.volume, 0, 0}))
+      (*holder)->evict({extent.offset, extent.length});
+  }
+}
+
 Result<std::optional<Extent>> Volumes::next_data(const Extent& extent) {
   const auto holder = holder_of({extent.volume, 0, 0});
   TRY(holder);

@@ -71,6 +71,7 @@ class Volumes final : public Image {
   Status read_marking(VolumeId volume, std::uint64_t offset, std::span<char> out) override;
   bool read_cached(VolumeId volume, std::uint64_t offset, std::span<char> out);
   void prefetch(std::span<const Extent> extents) override;
+  void evict(std::span<const Extent> extents) override;
   Result<std::optional<Extent>> next_data(const Extent& extent) override;
   Status fill_digests(std::vector<DigestPage>& pages) override;
   Status mend(const Extent& extent, ByteView data) override;
