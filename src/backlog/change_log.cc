@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <cstring>
 
+#include "env/bad_sectors.h"
+
 namespace tidemark::backlog {
 namespace {
 
@@ -78,22 +80,30 @@ Result<bool> ChangeLog::load(const ChangeSink& sink) {
   const auto size = file.size();
   TRY(size);
   Header header;
-  TRY(file.read(0, bytes_of(header)));
+  // What cannot be read is never a torn tail, whatever the header says.
+  if (auto is_read = env::read_unless_bad(file, 0, bytes_of(header)); is_read != true)
+    return is_read;
   if (header.magic != kMagic) return false;
   if (header.version == 0 || header.version > kVersion) {
-    return fail("{}{} is a backlog change log of version {}; this program reads 1 to {}", folder_,
-                kLogName, header.version, kVersion);
+    return fail(
+        "{}{} is a backlog change log of version {}; this program reads 1 to {}. If no later "
+        "release wrote it, delete it, and the sites are compared instead",
+        folder_, kLogName, header.version, kVersion);
   }
   if (header.synced_bytes != ~header.synced_bytes_inverted) header.synced_bytes = 0;  // Torn.
 
   Tail tail{sizeof header, 0, {}};
   for (Bytes body; tail.offset + sizeof(FrameHeader) <= *size;) {
     FrameHeader frame;
-    TRY(file.read(tail.offset, bytes_of(frame)));
+    if (auto is_read = env::read_unless_bad(file, tail.offset, bytes_of(frame)); is_read != true) {
+      return is_read;
+    }
     const auto body_offset = tail.offset + sizeof frame;
     if (frame.length > *size - body_offset) break;
     body.resize(frame.length);
-    TRY(file.read(body_offset, body));
+    if (auto is_read = env::read_unless_bad(file, body_offset, body); is_read != true) {
+      return is_read;
+    }
     if (checksum(body, tail.checksum) != frame.checksum) break;
     const auto change = decode_change(body);
     if (!change || !sink(*change)) return false;

@@ -97,6 +97,17 @@ Result<Ring> open_ring(env::Disk& disk, const std::string& path, const pb::Super
   return Ring(*file, path, superblock.journal_size(), superblock.log_size());
 }
 
+// The replay of a whole block needs nothing of what was there.
+IntentLog::Unreadable unreadable_intents_with(const RecoveredJournal& journal,
+                                              const Stagings& staging) {
+  const auto is_partial = [](const Record& record) {
+    return record.kind != RecordKind::kNote &&
+           (record.extent.offset | record.extent.length) % kBlockBytes != 0;
+  };
+  const bool are_needed = !staging.empty() || std::ranges::any_of(journal.records, is_partial);
+  return are_needed ? IntentLog::Unreadable::kFails : IntentLog::Unreadable::kIsBad;
+}
+
 }  // namespace
 
 Options with_unfinished_volumes(const pb::Superblock& superblock, Options options,
@@ -154,7 +165,7 @@ Result<OpenedFolder> open_folder(env::Env env, const Options& options) {
   TRY(present);
   TRY(empty_void_records(*superblock, journal->records, *staging));
   auto volumes = Volumes::open(env, with_unfinished_volumes(*superblock, *present, is_unfinished),
-                               *superblock);
+                               *superblock, unreadable_intents_with(*journal, *staging));
   TRY(volumes);
   (*volumes)->note_present(options.volumes);
 

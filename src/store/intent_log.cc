@@ -4,6 +4,7 @@
 
 #include <cstring>
 
+#include "env/bad_sectors.h"
 #include "env/latched_file.h"
 
 namespace tidemark::store {
@@ -89,7 +90,7 @@ Result<std::vector<Intent>> decode_intents(ByteView bytes) {
 }
 
 Result<Bytes> IntentLog::recover(env::Disk& disk, const std::string& folder, std::uint64_t store_id,
-                                 const pb::IntentPlace& start) {
+                                 const pb::IntentPlace& start, Unreadable unreadable) {
   for (std::size_t index = 0; index < files_.size(); ++index) {
     auto opened =
         open_latched(disk, fmt::format("{}/intents-{}", folder, index), env::OpenMode::kCreate);
@@ -108,7 +109,7 @@ Result<Bytes> IntentLog::recover(env::Disk& disk, const std::string& folder, std
   for (const bool is_second : {false, true}) {
     if (is_second) begin_generation(start.generation() + 1);
     while (true) {
-      auto frame = read_frame();
+      auto frame = read_frame(unreadable);
       TRY(frame);
       if (!*frame) break;
       newest = std::move(**frame);
@@ -125,16 +126,36 @@ Result<Bytes> IntentLog::recover(env::Disk& disk, const std::string& folder, std
   return intents;
 }
 
-Result<std::optional<Bytes>> IntentLog::read_frame() {
+// False for a bad frame. A write has the disk replace the sector.
+Result<bool> IntentLog::read_at_end(Bytes& out, Unreadable unreadable) {
+  auto is_read = env::read_unless_bad(file(), end_.offset(), out);
+  if (is_read != false) return is_read;
+  if (unreadable == Unreadable::kFails) {
+    return std::unexpected(Error{
+        fmt::format(
+            "cannot read checksums/intents-{} at offset {}, which the journal's writes may need. "
+            "If that stays so, delete the file: blocks that were being written must then come from "
+            "another copy",
+            end_.generation() % files_.size(), end_.offset()),
+        EIO});
+  }
+  TRY(file().write(end_.offset(), Bytes(kBlockBytes, '\0')));
+  TRY(file().sync());
+  return false;
+}
+
+Result<std::optional<Bytes>> IntentLog::read_frame(Unreadable unreadable) {
   const auto size = file().size();
   TRY(size);
   Bytes frame(sizeof(FrameHeader), '\0');
-  TRY(file().read(end_.offset(), frame));
+  auto is_read = read_at_end(frame, unreadable);
+  TRY(is_read);
   const FrameHeader header = header_of(frame);
-  if (header.body_bytes == 0 || header.body_bytes > *size) return std::nullopt;
+  if (!*is_read || header.body_bytes == 0 || header.body_bytes > *size) return std::nullopt;
   frame.resize(frame_bytes(header.body_bytes));
-  TRY(file().read(end_.offset(), frame));
-  if (header.hash != hash_of(frame, end_.hash())) return std::nullopt;
+  is_read = read_at_end(frame, unreadable);
+  TRY(is_read);
+  if (!*is_read || header.hash != hash_of(frame, end_.hash())) return std::nullopt;
   return frame;
 }
 

@@ -29,9 +29,15 @@ Result<std::vector<Intent>> decode_intents(ByteView bytes);
 
 class IntentLog {
  public:
+  // How a start takes a frame that cannot be read.
+  enum class Unreadable : std::uint8_t {
+    kIsBad,
+    kFails,  // It may alone say what a block that was written in part should hold.
+  };
+
   // Gives the encoded intents from `start` on, and makes them durable.
   Result<Bytes> recover(env::Disk& disk, const std::string& folder, std::uint64_t store_id,
-                        const pb::IntentPlace& start);
+                        const pb::IntentPlace& start, Unreadable unreadable);
 
   // Encoded intents, which are durable when it returns. After ENOSPC it may be called again.
   Status append(ByteView intents);
@@ -41,7 +47,8 @@ class IntentLog {
  private:
   env::File& file() const { return *files_[end_.generation() % files_.size()]; }
   void begin_generation(std::uint64_t generation);
-  Result<std::optional<Bytes>> read_frame();
+  Result<std::optional<Bytes>> read_frame(Unreadable unreadable);
+  Result<bool> read_at_end(Bytes& out, Unreadable unreadable);
   void pass(ByteView frame);
 
   std::array<std::shared_ptr<env::File>, 2> files_;

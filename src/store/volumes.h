@@ -44,7 +44,8 @@ class Volumes final : public Image {
   // Opens, creates or grows each file, durably, settles what a crash left, and replaces the
   // superblock's list. Refuses a file that belongs to something else.
   static Result<std::shared_ptr<Volumes>> open(env::Env env, const Options& options,
-                                               pb::Superblock& superblock);
+                                               pb::Superblock& superblock,
+                                               IntentLog::Unreadable unreadable);
   // The same while these are in use. Those that `known` lists stay open.
   Result<Opened> open_more(env::Env env, const Options& options, const pb::Superblock& known,
                            std::span<const Intent> intents = {});

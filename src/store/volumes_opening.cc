@@ -273,7 +273,8 @@ void Volumes::become(const Opened& opened, pb::Superblock& superblock) {
 }
 
 Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& options,
-                                               pb::Superblock& superblock) {
+                                               pb::Superblock& superblock,
+                                               IntentLog::Unreadable unreadable) {
   const std::string folder = sums_folder(options.folder);
   std::set<std::string> listed{"intents-0", "intents-1"};
   for (const pb::Volume& volume : superblock.volumes()) {
@@ -290,8 +291,8 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
   volumes->store_id_ = superblock.id();
   volumes->last_serial_ = superblock.last_serial();
   TRY(env.disk.make_folders(folder));
-  const auto log =
-      volumes->intents_.recover(env.disk, folder, superblock.id(), superblock.intents());
+  const auto log = volumes->intents_.recover(env.disk, folder, superblock.id(),
+                                             superblock.intents(), unreadable);
   TRY(log);
   const auto intents = decode_intents(*log);
   TRY(intents);

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "env/faults.h"
+#include "env/bad_sectors.h"
 #include "env/whole_file.h"
 #include "store/record.h"
 
@@ -14,7 +14,6 @@ using env::kSectorBytes;
 
 constexpr std::uint64_t kPlaces = 2;
 constexpr std::uint64_t kCopies = 2;
-constexpr int kReadAttempts = 3;
 
 struct Word {
   std::uint64_t key = 0;
@@ -42,15 +41,12 @@ std::uint64_t offset_of(std::uint64_t place, std::uint64_t copy) {
 
 // None if the sector is bad.
 Result<std::optional<Word>> read_word(env::File& file, std::uint64_t offset) {
-  for (int tried = 0; tried < kReadAttempts; ++tried) {
-    Word word;
-    const Status status = file.read(offset, {reinterpret_cast<char*>(&word), sizeof word});
-    if (!status && env::is_unreadable_place(status.error())) continue;
-    TRY(status);
-    if (word.seal == word_of(word.key, word.durable).seal) return word;
-    break;
-  }
-  return std::nullopt;
+  Word word;
+  const auto is_read =
+      env::read_unless_bad(file, offset, {reinterpret_cast<char*>(&word), sizeof word});
+  TRY(is_read);
+  if (!*is_read || word.seal != word_of(word.key, word.durable).seal) return std::nullopt;
+  return word;
 }
 
 }  // namespace

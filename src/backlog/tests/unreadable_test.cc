@@ -46,5 +46,19 @@ TEST_F(Unreadable, OldContentThatCannotBeReadCostsOnlyItsCut) {
   EXPECT_TRUE(standby_is(image));
 }
 
+TEST_F(Unreadable, ALogWithABadSectorGivesWayToAnEmptyChain) {
+  for (const std::uint64_t offset : {0, 32, 48}) {
+    write(at(0, 4096), 'a');
+    ASSERT_TRUE(chain->sync());
+    disk.faults().read_errors_in = "changes";
+    disk.faults().unreadable_offset = offset;
+    const auto opened = Chain::open(disk, options, applied);
+    ASSERT_TRUE(opened) << offset;
+    EXPECT_EQ((*opened)->summary().base, applied);
+    disk.faults() = {};
+    reopen();
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::backlog

@@ -79,6 +79,34 @@ TEST_F(ReadErrors, WhatIsCutFromAFileWithNoChecksumsYetIsNotZeroes) {
   EXPECT_FALSE(read(last));
 }
 
+TEST_F(ReadErrors, IntentsThatNothingNeedsMayStayUnreadable) {
+  restart();
+  write(kData, 0, data.substr(0, kBlockBytes));
+  store->set_apply_limit(sync());
+  ASSERT_TRUE(wait_until([&] { return store->applied() == store->head(); }));
+  disk.faults().read_errors_in = "intents-";
+  disk.faults().unreadable_offset = 0;
+  ASSERT_EQ(open_error(), "(it opened)");
+  drain();
+  EXPECT_TRUE(read({kData, 0, kBlockBytes}) == data.substr(0, kBlockBytes));
+}
+
+TEST_F(ReadErrors, ThoseOfAPartialWriteAreNotGivenUpUnasked) {
+  restart();
+  write(kData, 0, data.substr(0, kBlockBytes));
+  drain();
+  write(kData, 0, "new");
+  store->set_apply_limit(sync());
+  ASSERT_TRUE(wait_until([&] { return store->applied() == store->head(); }));
+  disk.faults().read_errors_in = "intents-";
+  disk.faults().unreadable_offset = 0;
+  EXPECT_THAT(open_error(), HasSubstr("delete the file"));
+  disk.faults() = {};
+  restart();
+  drain();
+  EXPECT_TRUE(read({kData, 0, kBlockBytes}) == "new" + data.substr(3, kBlockBytes - 3));
+}
+
 TEST_F(ReadErrors, NorIsItAHole) {
   adopt_both();
   cut_short("/b", kMiB);
