@@ -25,6 +25,8 @@ class Journal {
   const Ring& ring() const { return ring_; }
   Lsn head() const { return head_.lsn; }
   Lsn durable() const { return syncer_->durable(); }
+  Lsn witnessed() const { return syncer_->witnessed(); }
+  void witness_at_once(Lsn lsn) { syncer_->witness_at_once(lsn); }
   Lsn tail() const { return tail_.lsn; }
   // What the superblock may call durable: nothing that is being truncated.
   Lsn lasting() const { return std::min(durable(), truncating_to_.value_or(durable())); }

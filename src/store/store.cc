@@ -186,6 +186,8 @@ class JournaledStore final : public Store, private Host {
 
   Lsn head() const override { return journal_.head(); }
   Lsn durable() const override { return journal_.durable(); }
+  Lsn witnessed() const override { return journal_.witnessed(); }
+  void witness_at_once(Lsn lsn) override { journal_.witness_at_once(lsn); }
   Lsn scheduled() const override { return applier_.scheduled(); }
   Lsn applied() const override { return applier_.applied(); }
   Lsn tail() const override { return journal_.tail(); }
@@ -323,11 +325,12 @@ class JournaledStore final : public Store, private Host {
   }
 
  private:
-  using Progress = std::tuple<Lsn, Lsn, Lsn, Lsn, Lsn, std::uint64_t, std::uint64_t, bool>;
+  using Progress = std::tuple<Lsn, Lsn, Lsn, Lsn, Lsn, Lsn, std::uint64_t, std::uint64_t, bool>;
 
   Progress progress() const {
-    return {head(), durable(),      scheduled(),    applied(),
-            tail(), space_wanted(), staged_bytes(), damaged_staging().has_value()};
+    return {head(),         durable(),      witnessed(),
+            scheduled(),    applied(),      tail(),
+            space_wanted(), staged_bytes(), damaged_staging().has_value()};
   }
 
   void set_wary_until(std::optional<Lsn> end) {

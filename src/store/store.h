@@ -121,7 +121,11 @@ class Store {
 
   // --- Marks
   virtual Lsn head() const = 0;
-  virtual Lsn durable() const = 0;    // Survives a power cut.
+  virtual Lsn durable() const = 0;  // Survives a power cut.
+  // Before this, a start takes no damage to the journal for a torn write. It follows durable()
+  // within moments, or with one flush as far as witness_at_once() has asked.
+  virtual Lsn witnessed() const = 0;
+  virtual void witness_at_once(Lsn lsn) = 0;
   virtual Lsn scheduled() const = 0;  // Handed to the applier, for the volumes or for staging.
   virtual Lsn applied() const = 0;    // In the volumes or in staging.
   virtual Lsn tail() const = 0;       // The oldest record still in the journal.

@@ -48,7 +48,9 @@ void Syncer::begin_log_later(Lsn tail) {
 }
 
 void Syncer::sync(Lsn head) {
-  if (std::exchange(head_, head) != head) pump();
+  if (std::exchange(head_, head) == head) return;
+  is_given_up_ = false;
+  pump();
 }
 
 void Syncer::pump() {
@@ -116,19 +118,27 @@ void Syncer::land(Flight& flight) {
   host_.wake();
 }
 
+void Syncer::witness_at_once(Lsn lsn) {
+  awaited_ = lsn;
+  vouch_soon();
+}
+
 void Syncer::vouch_soon() {
-  if (vouched_ == durable_ || is_vouching_ || vouch_timer_->is_set()) return;
-  if (rule_holds("vouch-for-the-last-sync")) vouch_timer_->set(kVouchDelay);
+  if (vouched_ == durable_ || is_vouching_ || is_given_up_) return;
+  if (vouched_ < awaited_) return vouch();
+  if (!vouch_timer_->is_set() && rule_holds("vouch-for-the-last-sync"))
+    vouch_timer_->set(kVouchDelay);
 }
 
 void Syncer::vouch() {
   if (host_.is_halted()) return;
   is_vouching_ = true;
-  vouched_ = durable_;
+  vouch_timer_->cancel();
   filler_.worker->compute([this, lsn = durable_] { return witness_.vouch_for(key_, lsn); },
-                          [this](const Status& status) {
+                          [this, lsn = durable_](const Status& status) {
                             if (!goes_on(status)) return;
                             is_vouching_ = false;
+                            vouched_ = lsn;
                             vouch_soon();
                             host_.wake();
                           });
@@ -157,6 +167,7 @@ bool Syncer::settle() {
   if (is_held_ || is_filling_ || is_vouching_ || !flights_.empty() || durable_ < head_)
     return false;
   if (settled_ == head_) {
+    is_given_up_ = true;
     vouch_timer_->cancel();  // The next incarnation would take a torn word for damage.
     return true;
   }

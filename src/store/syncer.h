@@ -31,11 +31,13 @@ class Syncer {
   void begin_log_later(Lsn tail);
   // `head` must not lie inside a write, since a sync is kept or lost whole.
   void sync(Lsn head);
+  void witness_at_once(Lsn lsn);  // As in Store.
   // Whether the ring's file has everything, so that the log can be given up. If not, that is
   // brought about. Once it is so, nothing is written until the head moves.
   bool settle();
 
   Lsn durable() const { return durable_; }
+  Lsn witnessed() const { return vouched_; }
   Lsn in_ring() const { return in_ring_; }  // The ring's file has all before this.
 
  private:
@@ -71,7 +73,8 @@ class Syncer {
   Lsn head_;
   Lsn launched_;  // Frames have all before this, or say that the ring has it.
   Lsn durable_;
-  Lsn vouched_;  // By the witness.
+  Lsn vouched_;    // By the witness, durably.
+  Lsn awaited_{};  // An answer waits until that has come this far.
   Lsn in_ring_;
   Lsn settled_;    // The head when the ring's file last had everything.
   Filled filled_;  // What no frame has the parity of yet. It ends at in_ring_.
@@ -80,6 +83,7 @@ class Syncer {
   bool is_filling_ = false;
   bool is_held_ = false;
   bool is_vouching_ = false;
+  bool is_given_up_ = false;        // settle() has said yes, and the head has not moved since.
   std::uint64_t logged_bytes_ = 0;  // Since the last filling began.
   LogSpace space_;
   std::deque<Flight> flights_;

@@ -1,6 +1,6 @@
 // Says how far the journal has been synced, in a file of its own. Each word is written after the
-// syncs that it speaks of, and no answer waits for it. It tells damage to them, however wide, from
-// a torn write. Every call blocks. One thread at a time.
+// syncs that it speaks of, so it tells damage to them, however wide, from a torn write.
+// Every call blocks. One thread at a time.
 //
 // The file has two places, which take turns. Each holds its word twice, a sector apart.
 #pragma once
