@@ -1,0 +1,133 @@
+"""What release 0.2.0 stored, and this build takes over."""
+
+import os
+import tomllib
+from contextlib import suppress
+
+import nbd
+import pytest
+
+from deployment import Deployment
+from drills import connect, next_point, start_drill
+from harness import BIN, wait_until
+
+RELEASED = BIN.parent / "release-0.2.0" / "bin" / "tidemark"
+NODES = [f"{site}-{index}" for site in ("west", "east") for index in range(3)]
+VOLUME = "db000.log"
+LENGTH = 400_000
+
+
+@pytest.fixture
+def old(group: Deployment) -> Deployment:
+    assert RELEASED.exists(), "`make released` builds it, from the repository's history"
+    group.program = group.command_program = RELEASED
+    return group
+
+
+def kill(group: Deployment, *nodes: str) -> None:
+    for node in nodes:
+        group.processes[node].kill()
+    for node in nodes:
+        group.processes[node].wait()
+
+
+def crash_and_upgrade(group: Deployment) -> None:
+    kill(group, *NODES)
+    group.program = group.command_program = BIN / "tidemark"
+    for node in NODES:
+        group.start_node(node)
+    wait_until(lambda: group.status("east")["serving"], "the east to serve", 120)
+
+
+def write(group: Deployment) -> bytes:
+    group.connect("east", VOLUME).pwrite(content := os.urandom(LENGTH), 0)
+    return content
+
+
+def fail_over(group: Deployment) -> None:
+    group.wait_until_replicated()
+    group.kill("east")
+    group.tidemark("promote", site="west", yes=True)
+
+
+def read_snapshot(group: Deployment, name: str) -> bytes:
+    lines = group.tidemark("snapshot", "exports", name, site="west").stdout.splitlines()
+    return bytes(connect(dict(line.split() for line in lines)[VOLUME]).pread(LENGTH, 0))
+
+
+def test_snapshots_points_and_unshipped_writes_open_whole(old: Deployment) -> None:
+    old.init()
+    old.add_setting("history", 'window = "10min"\ninterval = "1s"')
+    old.start()
+    snapshots = {}
+    for name in "monday", "tuesday":
+        snapshots[name] = write(old)
+        old.wait_until_replicated()
+        old.tidemark("snapshot", "create", name, site="west")
+    at_point = write(old)
+    old.wait_until_replicated()
+    point = next_point(old)
+    kill(old, *NODES[:3])
+    unshipped = write(old)
+
+    crash_and_upgrade(old)
+    assert old.connect("east", VOLUME).pread(LENGTH, 0) == unshipped
+    old.wait_until_replicated()
+    assert connect(start_drill(old, at=point)[VOLUME]).pread(LENGTH, 0) == at_point
+    assert {name: read_snapshot(old, name) for name in snapshots} == snapshots
+    fail_over(old)
+    assert old.connect("west", VOLUME).pread(LENGTH, 0) == unshipped
+    assert {name: read_snapshot(old, name) for name in snapshots} == snapshots
+
+
+def test_a_moved_shard_opens_whole_and_moves_home(old: Deployment) -> None:
+    def owners() -> list[str]:
+        return [place["node"] for _, place in sorted(old.status("east")["shards"].items())]
+
+    def move(**options: bool) -> None:
+        wait_until(lambda: all(place["can_hand_over"]
+                               for place in old.status("east")["shards"].values()), "local copies")
+        old.tidemark("move", "east-0", site="east", yes=True, **options)
+
+    old.init()
+    old.add_setting("replication", "source_copies = 2")
+    old.start()
+    write(old)
+    move()
+    moved = owners()
+    assert "east-0" not in moved
+    written = write(old)
+
+    crash_and_upgrade(old)
+    assert owners() == moved
+    assert old.connect("east", VOLUME).pread(LENGTH, 0) == written
+    move(home=True)
+    assert "east-0" in owners()
+    assert old.connect("east", VOLUME).pread(LENGTH, 0) == written
+    fail_over(old)
+    assert old.connect("west", VOLUME).pread(LENGTH, 0) == written
+
+
+def test_a_store_that_its_superblock_stopped_opens_whole(old: Deployment) -> None:
+    names = [f"{index:064}" for index in range(1360)]
+    old.init()
+    shard = min(tomllib.loads((old.dir / "operator/cluster.toml").read_text())["shards"])
+    for config in old.dir.rglob("cluster.toml"):
+        with config.open("a") as file:
+            file.writelines(f'\n[[shards.{shard}.volumes]]\nname = "{name}"\nsize = "16MiB"\n'
+                            for name in names)
+    old.start()
+    uris = dict(line.split() for line in old.tidemark("exports", site="east").stdout.splitlines())
+    answered = []
+    with suppress(nbd.Error):
+        for name in names:
+            connect(uris[name]).pwrite(name.encode(), 0)
+            answered.append(name)
+    wait_until(lambda: "cannot hold" in (old.scratch / "east-0.log").read_text(), "it to stop")
+
+    crash_and_upgrade(old)
+    for name in names[len(answered):]:
+        connect(uris[name]).pwrite(name.encode(), 0)
+    fail_over(old)
+    uris = dict(line.split() for line in old.tidemark("exports", site="west").stdout.splitlines())
+    assert [name for name in names if connect(uris[name]).pread(64, 0) != name.encode()] == []
