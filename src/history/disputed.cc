@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <cerrno>
+
 #include "store/displaced.h"
 
 namespace tidemark::history {
@@ -19,10 +21,11 @@ Status set_aside(env::Disk& disk, const std::string& shard_folder, const Dispute
   return disk.sync_folder(folder);
 }
 
-std::size_t count_disputed(env::Disk& disk, const std::string& shard_folder) {
-  return disk.list(store::disputed_folder(shard_folder))
-      .value_or(std::vector<std::string>())
-      .size();
+Result<std::size_t> count_disputed(env::Disk& disk, const std::string& shard_folder) {
+  const auto names = disk.list(store::disputed_folder(shard_folder));
+  if (!names && names.error().code == ENOENT) return 0;
+  TRY(names);
+  return names->size();
 }
 
 }  // namespace tidemark::history

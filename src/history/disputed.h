@@ -18,6 +18,6 @@ struct Disputed {
 
 // Durably, as VOLUME.OFFSET.HOLDER.HASH, so that no other content is ever replaced.
 Status set_aside(env::Disk& disk, const std::string& shard_folder, const Disputed& version);
-std::size_t count_disputed(env::Disk& disk, const std::string& shard_folder);
+Result<std::size_t> count_disputed(env::Disk& disk, const std::string& shard_folder);
 
 }  // namespace tidemark::history

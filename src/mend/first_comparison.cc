@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "env/whole_file.h"
+#include "history/protocol.h"
 #include "mirror/checked_file.h"
 #include "ship/layout.h"
 #include "ship/original.h"
 #include "store/blocks.h"
+#include "store/roll_call.h"
 
 namespace tidemark::mend {
 namespace {
@@ -21,26 +24,43 @@ constexpr Nanos kSaveInterval = 10s;
 constexpr Nanos kCountInterval = 5s;
 // It waits at this many, until the operator has dealt with them.
 constexpr std::size_t kMostDisputedFiles = 256;
+constexpr int kMostUnsettled = 4096;
 
 Status save(env::Disk& disk, const std::string& folder, proto::Compared compared) {
   compared.set_format(kFormat);
-  return mirror::write_file(disk, folder + kFile,
-                            mirror::with_checksum(compared.SerializeAsString()));
+  return env::replace_file(disk, folder + kFile,
+                           mirror::with_checksum(compared.SerializeAsString()));
 }
 
 // A file that cannot be read starts the comparison again.
-proto::Compared load_or_begin(env::Disk& disk, const std::string& folder, bool has_unknown_blocks) {
+proto::Compared load(env::Disk& disk, const std::string& folder) {
   proto::Compared compared;
-  const auto file = mirror::read_file(disk, folder + kFile, kKiB);
+  const auto file = mirror::read_file(disk, folder + kFile, kMiB);
   if (!file && file.error().code == ENOENT) {
     compared.set_is_done(true);
-  } else if (const auto content = file ? mirror::without_checksum(*file) : std::nullopt) {
-    if (!compared.ParseFromString(Bytes(*content)) || compared.format() != kFormat) return {};
+    return compared;
   }
-  if (compared.is_done() && has_unknown_blocks) {
+  const auto content = file ? mirror::without_checksum(*file) : std::nullopt;
+  if (!content || !compared.ParseFromString(Bytes(*content)) || compared.format() != kFormat) {
     compared.Clear();
-    std::ignore = save(disk, folder, compared);  // Or else its first step does.
+    compared.set_follows_a_trust(true);
   }
+  return compared;
+}
+
+proto::Compared load_or_begin(env::Disk& disk, const std::string& folder, bool has_unknown_blocks) {
+  proto::Compared compared = load(disk, folder);
+  const std::string note = folder + "/" + store::kWasTrusted;
+  const auto noted = disk.open(note, env::OpenMode::kExisting);
+  const bool was_trusted = noted || noted.error().code != ENOENT;
+  if (!was_trusted && !(compared.is_done() && has_unknown_blocks)) return compared;
+  compared.set_follows_a_trust(was_trusted ||
+                               (compared.follows_a_trust() && !compared.unsettled().empty()));
+  compared.clear_is_done();
+  compared.clear_volume();
+  compared.clear_offset();
+  if (save(disk, folder, compared))
+    std::ignore = disk.remove(note);  // Or else its first step saves.
   return compared;
 }
 
@@ -75,13 +95,38 @@ FirstComparison::FirstComparison(const Copy& copy, Peers& peers)
   count_disputed();
 }
 
+std::size_t FirstComparison::disputed_files() const {
+  return std::max<std::size_t>(disputed_files_, compared_.unsettled().empty() ? 0 : 1);
+}
+
+std::string FirstComparison::doubt_of_local_copy() const {
+  if (!compared_.follows_a_trust()) return "";
+  if (!compared_.unsettled().empty()) return "its copies are disputed";
+  return compared_.is_done() ? "" : "a volume that was trusted is being compared with its copies";
+}
+
 void FirstComparison::count_disputed() {
   worker_->compute([&disk = copy_.env.disk,
                     folder = copy_.folder] { return history::count_disputed(disk, folder); },
-                   [this](std::size_t count) {
-                     disputed_files_ = count;
+                   [this](const Result<std::size_t>& count) {
+                     disputed_files_ = count.value_or(disputed_files_);
+                     if (count == 0U && !settlement_) settle();
                      count_timer_->set(kCountInterval);
                    });
+}
+
+// Deleting the files is the operator's word that the export has the right versions.
+void FirstComparison::settle() {
+  settlement_.reset();
+  if (compared_.unsettled().empty() || disputed_files_ > 0) return;
+  settlement_.emplace(copy_, peers_, history::extent_of(compared_.unsettled(0)), [this] {
+    compared_.mutable_unsettled()->DeleteSubrange(0, 1);
+    // If this fails, the next start settles the range again.
+    worker_->run([&disk = copy_.env.disk, folder = copy_.folder,
+                  compared = compared_] { std::ignore = save(disk, folder, compared); },
+                 {});
+    settle();
+  });
 }
 
 void FirstComparison::try_later() {
@@ -94,7 +139,7 @@ void FirstComparison::begin_step() {
   step_lifetime_.renew();
   const Standing standing = copy_.standing();
   if (standing.serving == nullptr || !copy_.config.replicate ||
-      disputed_files_ >= kMostDisputedFiles) {
+      disputed_files_ >= kMostDisputedFiles || compared_.unsettled_size() >= kMostUnsettled) {
     return try_later();
   }
   step_ = {.since = copy_.store.head(), .epoch = standing.epoch};
@@ -111,6 +156,11 @@ void FirstComparison::begin_step() {
   const config::Config& config = copy_.config;
   step_.unasked = config.copies_of(config.shards.at(copy_.shard),
                                    config.other_site(config.nodes.at(copy_.node).site));
+  if (compared_.follows_a_trust() && config.source_copies > 1) {
+    std::ranges::remove_copy(
+        config.copies_of(config.shards.at(copy_.shard), config.nodes.at(copy_.node).site),
+        std::back_inserter(step_.unasked), copy_.node);
+  }
   timer_->set(kPatience);
   const Extent rest{id, offset, size - offset};
   if (const compare::VolumeSizes sizes{{id, size}};
@@ -218,6 +268,10 @@ void FirstComparison::end_step() {
     return timer_->set(kPause);
   }
   next_save_ = now + kSaveInterval;
+  std::set<Extent> ranges;
+  for (const history::Disputed& version : step_.disputed)
+    ranges.insert({step_.range.volume, version.offset, version.content.size()});
+  for (const Extent& range : ranges) *next.add_unsettled() = history::range_of(range);
   auto store = [&disk = copy_.env.disk, folder = copy_.folder, next,
                 disputed = std::move(step_.disputed)]() -> Result<std::size_t> {
     for (const history::Disputed& version : disputed)

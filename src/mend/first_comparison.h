@@ -1,11 +1,12 @@
 // A checksum that was taken of what a file held vouches for nothing earlier. So a source whose
 // store began with such blocks compares its volumes once with the standby's copies, in the
-// background. Where they differ it changes nothing, and sets each version aside. Loop thread only.
+// background. Where they differ it changes nothing, and sets each version aside. Once the operator
+// has deleted those, every copy gets the version that is served. Loop thread only.
 #pragma once
 
 #include "history/disputed.h"
 #include "history/dissent.h"
-#include "mend/peers.h"
+#include "mend/settlement.h"
 
 namespace tidemark::mend {
 
@@ -13,8 +14,9 @@ class FirstComparison {
  public:
   FirstComparison(const Copy& copy, Peers& peers);
 
-  // Also counts what a repair has set aside. A few seconds old.
-  std::size_t disputed_files() const { return disputed_files_; }
+  // Also counts what a repair has set aside. A few seconds old, and not zero while copies differ.
+  std::size_t disputed_files() const;
+  std::string doubt_of_local_copy() const;
 
  private:
   struct Step {
@@ -28,6 +30,7 @@ class FirstComparison {
   };
 
   void count_disputed();
+  void settle();
   void begin_step();
   compare::Ask ask_of(const std::string& node, const Extent& rest);
   void ask(bool only_sums);
@@ -42,6 +45,7 @@ class FirstComparison {
   Step step_;
   compare::VolumeSizes walked_;  // One volume.
   std::optional<history::Dissent> dissent_;
+  std::optional<Settlement> settlement_;  // Of the first unsettled range.
   Nanos next_save_{};
   std::size_t disputed_files_ = 0;
   std::unique_ptr<env::Timer> timer_;

@@ -17,6 +17,8 @@ class Mender {
   ~Mender();
 
   void describe(admin::proto::BlockHealth& health) const;
+  // Why the local copy may read otherwise than this one. Empty if there is no reason.
+  std::string doubt_of_local_copy() const { return comparison_.doubt_of_local_copy(); }
 
  private:
   struct Errand {

@@ -114,7 +114,9 @@ Result<RollCall> RollCall::begin(env::Env env, const std::string& folder,
 Status RollCall::remove_marks(env::Disk& disk, const std::string& folder) {
   const auto marks = marks_in(disk, folder);
   TRY(marks);
-  for (const std::string& mark : *marks) TRY(disk.remove(fmt::format("{}/{}", folder, mark)));
+  for (const std::string& mark : *marks) {
+    TRY(disk.rename(fmt::format("{}/{}", folder, mark), fmt::format("{}/{}", folder, kWasTrusted)));
+  }
   return marks->empty() ? Status{} : disk.sync_folder(folder);
 }
 

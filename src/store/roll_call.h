@@ -11,6 +11,10 @@
 
 namespace tidemark::store {
 
+// A file in the store's folder. The store leaves it when it takes a volume as it is, for whoever
+// must then compare that with the other copies.
+inline constexpr const char* kWasTrusted = "was-trusted";
+
 class RollCall {
  public:
   // Reads the operator's marks in `folder`, each of which says to take one volume as it is.

@@ -259,6 +259,25 @@ TEST_P(Mending, WhereAdoptedCopiesDifferBothVersionsAreKeptAndNamed) {
               testing::Contains(HasSubstr("no checksum decides")));
 }
 
+TEST_P(Mending, ADisputeEndsOnlyOnceEveryCopyHasTheServedVersion) {
+  begin({});
+  const Bytes good = read_file("east-0", kVolume, kSpot);
+  for (const std::string node : {"east-0", "west-1"}) {
+    cluster().machine(node).kill();
+    ASSERT_OK(disk(node).open(kFolder + "/trust-volume-s0.data", env::OpenMode::kCreate));
+  }
+  rot("west-1", kSpot);
+  cluster().hosts().start_the_dead();
+  cluster().run_for(20s);
+  ASSERT_EQ(health("east-0").disputed_files(), 2);
+  cluster().machine("east-0").kill();
+  ASSERT_OK(disk("east-0").remove(kFolder + "/disputed"));
+  cluster().hosts().start_the_dead();
+  cluster().run_for(20s);
+  EXPECT_EQ(health("east-0").disputed_files(), 0);
+  EXPECT_TRUE(read_file("west-1", kVolume, kSpot) == good);
+}
+
 TEST_P(Mending, ACatchUpKeepsAnAdoptedVersionThatNoOtherCopyHas) {
   begin({});
   const Bytes good = read_file("west-0", kVolume, kSpot);
