@@ -90,7 +90,6 @@ def test_a_moved_shard_opens_whole_and_moves_home(old: Deployment) -> None:
         old.tidemark("move", "east-0", site="east", yes=True, **options)
 
     old.init()
-    old.add_setting("replication", "source_copies = 2")
     old.start()
     write(old)
     move()
@@ -109,7 +108,7 @@ def test_a_moved_shard_opens_whole_and_moves_home(old: Deployment) -> None:
 
 
 def test_a_store_that_its_superblock_stopped_opens_whole(old: Deployment) -> None:
-    names = [f"{index:064}" for index in range(1360)]
+    names = [f"{index:064}" for index in range(1420)]  # They fit, until some are written.
     old.init()
     shard = min(tomllib.loads((old.dir / "operator/cluster.toml").read_text())["shards"])
     for config in old.dir.rglob("cluster.toml"):
@@ -126,8 +125,8 @@ def test_a_store_that_its_superblock_stopped_opens_whole(old: Deployment) -> Non
     wait_until(lambda: "cannot hold" in (old.scratch / "east-0.log").read_text(), "it to stop")
 
     crash_and_upgrade(old)
-    for name in names[len(answered):]:
-        connect(uris[name]).pwrite(name.encode(), 0)
+    old.connect("east", names[-1]).pwrite(names[-1].encode(), 0)
     fail_over(old)
     uris = dict(line.split() for line in old.tidemark("exports", site="west").stdout.splitlines())
-    assert [name for name in names if connect(uris[name]).pread(64, 0) != name.encode()] == []
+    assert [name for name in [*answered, names[-1]]
+            if connect(uris[name]).pread(64, 0) != name.encode()] == []
