@@ -183,9 +183,11 @@ TEST_P(Regained, TheStatusWarnsWhileThereIsNoRoom) {
 }
 
 TEST_P(Regained, ADeletionReachesACopyThatReturns) {
+  ASSERT_OK(rig.remove("c"));
   rig.machine("west-1").kill();
   ASSERT_OK(rig.remove("a"));
   rig.run_for(3s);
+  ASSERT_OK(rig.create({.name = "c", .needs_a_free_name = true}));
   const auto refused = rig.create({.name = "a", .needs_a_free_name = true});
   EXPECT_THAT(refused ? "" : refused.error().message, HasSubstr("take another name"));
   const SnapshotStatus anew = rig.create({"a"}).value();
