@@ -49,4 +49,19 @@ Eviction evict_to(std::uint64_t limit, const std::vector<StepCost>& steps) {
   }
 }
 
+std::set<std::string> not_worth_evicting(const BytesByDatabase& in_points,
+                                         const BytesByDatabase& in_snapshots) {
+  std::uint64_t left = 0;
+  for (const auto& [database, bytes] : in_snapshots) left = std::max(left, bytes / 2);
+  std::set<std::pair<std::uint64_t, std::string>> by_size;
+  for (const auto& [database, bytes] : in_points) by_size.emplace(bytes, database);
+  std::set<std::string> spared;
+  for (const auto& [bytes, database] : by_size) {
+    if (bytes >= left) break;
+    left -= bytes;
+    spared.insert(database);
+  }
+  return spared;
+}
+
 }  // namespace tidemark::history

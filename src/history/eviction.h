@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,5 +23,12 @@ struct Eviction {
 // `steps` are oldest first. Of the databases that take more than an even share, the one with the
 // costliest step pays first: that is the one that was flooded, even if another has more in all.
 Eviction evict_to(std::uint64_t limit, const std::vector<StepCost>& steps);
+
+using BytesByDatabase = std::map<std::string, std::uint64_t>;
+
+// The databases whose points, all together, take little beside what snapshots hold of just one.
+// Ending those would make no room.
+std::set<std::string> not_worth_evicting(const BytesByDatabase& in_points,
+                                         const BytesByDatabase& in_snapshots);
 
 }  // namespace tidemark::history

@@ -34,6 +34,13 @@ std::uint64_t UndoLog::disk_bytes(std::uint64_t from, std::uint64_t until) const
   return bytes;
 }
 
+std::uint64_t UndoLog::content_bytes(const Hold& hold, VolumeId volume) const {
+  std::uint64_t bytes = 0;
+  for (const auto& span : spans(hold.layer())) bytes += span->content_bytes(volume);
+  for (const auto& overlay : hold.overlays()) bytes += overlay->content_bytes(volume);
+  return bytes;
+}
+
 bool UndoLog::has_holds() const {
   const std::scoped_lock lock(mutex_);
   return !holds_.empty();

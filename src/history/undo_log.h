@@ -41,6 +41,7 @@ class UndoLog {
   // Those that begin with a layer in this range.
   Spans spans(std::uint64_t from = 0, std::uint64_t until = Hold::kNotBegun) const;
   std::uint64_t disk_bytes(std::uint64_t from = 0, std::uint64_t until = Hold::kNotBegun) const;
+  std::uint64_t content_bytes(const Hold& hold, VolumeId volume) const;  // That it relies on.
   bool has_holds() const;
   // The content since that hold which no point or snapshot needs.
   std::uint64_t bytes_only_for_views(const Hold& hold) const;

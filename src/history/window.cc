@@ -170,6 +170,13 @@ std::uint64_t Window::bytes() const {
   return steps_.empty() ? 0 : log_.disk_bytes(steps_[0].hold->layer());
 }
 
+std::uint64_t Window::bytes_of(VolumeId volume) const {
+  for (const Step& step : steps_) {
+    if (step.hold->has(volume)) return log_.content_bytes(*step.hold, volume);
+  }
+  return 0;
+}
+
 void Window::on_cut(const proto::Point& point, Lsn lsn, bool is_stop,
                     absl::FunctionRef<PastVolumes()> volumes) {
   if (settings_.window == 0ns || env_.clock.steady() < paused_until_) return;
@@ -260,8 +267,9 @@ void Window::expire() {
     drop_oldest();
   }
   if (bytes() <= settings_.size) return;
-  shrink_to(settings_.size, fmt::format("more was overwritten than history.size ({}) holds",
-                                        config::format_size(settings_.size)));
+  shrink_to(settings_.size, costs(),
+            fmt::format("more was overwritten than history.size ({}) holds",
+                        config::format_size(settings_.size)));
 }
 
 void Window::drop_oldest() {
@@ -294,8 +302,9 @@ std::vector<StepCost> Window::costs() const {
   return costs;
 }
 
-bool Window::shrink_to(std::uint64_t bytes, const std::string& reason) {
-  const Eviction eviction = evict_to(bytes, costs());
+bool Window::shrink_to(std::uint64_t bytes, const std::vector<StepCost>& costs,
+                       const std::string& reason) {
+  const Eviction eviction = evict_to(bytes, costs);
   if (eviction.of_all == 0 && eviction.by_database.empty()) return false;
   evict([&](std::size_t step, const config::Volume& volume) {
     const auto own = eviction.by_database.find(volume.database);
@@ -308,14 +317,23 @@ bool Window::shrink_to(std::uint64_t bytes, const std::string& reason) {
   return true;
 }
 
-void Window::give_up(std::uint64_t bytes, const std::string& reason) {
+void Window::give_up(std::uint64_t bytes, const std::set<std::string>& spared,
+                     const std::string& reason) {
   if (steps_.empty() || !end_pledge_if_due()) return;
   std::uint64_t total = 0;
-  for (const StepCost& cost : costs()) {
+  const bool spares = std::ranges::any_of(copy_.shard().volumes, [&](const config::Volume& one) {
+    return spared.contains(one.database);
+  });
+  std::vector<StepCost> payable = costs();
+  for (StepCost& cost : payable) {
+    std::erase_if(cost.by_database, [&](const auto& one) { return spared.contains(one.first); });
+    if (spares) cost.common = 0;
     total += cost.common;
     for (const auto& [database, own] : cost.by_database) total += own;
   }
-  if (total <= bytes || !shrink_to(total - bytes, reason)) {
+  if (spares) {
+    shrink_to(total - std::min(total, bytes), payable, reason);
+  } else if (total <= bytes || !shrink_to(total - bytes, payable, reason)) {
     while (!steps_.empty()) drop_oldest();
     note_loss(reason);
   }

@@ -53,6 +53,7 @@ class Window {
   const Step* find(const wire::CutName& cut) const;  // Or null.
   proto::Point point_of(const Step& step) const;     // With what it has lost.
   std::uint64_t bytes() const;
+  std::uint64_t bytes_of(VolumeId volume) const;  // Of content, from its oldest point on.
   // Why it has lost points that would still be inside the window. Empty if it has not.
   std::string loss() const;
   void describe(admin::proto::History& history) const;
@@ -71,7 +72,7 @@ class Window {
   bool is_pledged_for(Nanos duration) const;
   void end_pledge();  // And any reservation.
   // These two do nothing while it is pledged.
-  void give_up(std::uint64_t bytes, const std::string& reason);
+  void give_up(std::uint64_t bytes, const std::set<std::string>& spared, const std::string& reason);
   void give_up_database_of(VolumeId volume, const std::string& reason);
   void end_those(IsUndone is_undone);
 
@@ -83,7 +84,8 @@ class Window {
   std::size_t first_whole_step() const;
   void note_loss(const std::string& reason);
   std::vector<StepCost> costs() const;
-  bool shrink_to(std::uint64_t bytes, const std::string& reason);
+  bool shrink_to(std::uint64_t bytes, const std::vector<StepCost>& costs,
+                 const std::string& reason);
   // Drops a point that is left with no volume.
   void evict(absl::FunctionRef<bool(std::size_t step, const config::Volume&)> goes);
   void drop_oldest();

@@ -329,6 +329,36 @@ TEST_F(Snapshots, ADrillIsAWritableCloneThatOutlastsIt) {
   EXPECT_TRUE(rig.read(*drill) == expected);
 }
 
+TEST(SnapshotInAFlood, CostsOtherDatabasesNoPoint) {
+  config::Config config = simulator::config_of(
+      {.west_nodes = 1, .shards = 2, .data_bytes = 6 * kMiB, .standby_copies = 1});
+  config.shards.at("s0").volumes[0].database = "quiet";
+  config.history = with_history().history;
+  config.history.interval = 2s;
+  Rig rig(1, config);
+  ASSERT_OK(rig.start(simulator::kLight));
+  auto flood = [&] {
+    for (const auto& [name, part] : rig.hosts().parts()) {
+      if (part.volumes[0].database != "s0") continue;
+      rig.traffic().burst(rig.traffic().client("east", name), 512 * kKiB);
+    }
+    rig.run_for(300ms);
+  };
+  for (int round = 0; round < 24; ++round) flood();
+  ASSERT_OK(rig.catch_up());
+  fake::Disk& disk = rig.machine("west-0").disk();
+  disk.faults().capacity = disk.bytes_used() - rig.inspect().history_bytes + 9 * kMiB / 2;
+  rig.run_for(15s);
+  ASSERT_OK(rig.create({"all"}));
+  const Nanos before = rig.inspect().points.back().unix_ms() * 1ms;
+  for (int round = 0; round < 24; ++round) flood();
+  ASSERT_OK(rig.catch_up());
+  ASSERT_THAT(rig.fresh_status("west").problems, Contains(HasSubstr("has lost history")));
+  disk.faults() = {};
+  ASSERT_OK(rig.create({"spared", {"quiet", "s1"}, before}));
+  EXPECT_OK(rig.check_snapshot("spared"));
+}
+
 TEST(SnapshotOfThePast, OutlastsItsPoint) {
   Rig rig(1, with_history(2s));
   ASSERT_OK(rig.start());
