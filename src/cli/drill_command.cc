@@ -45,6 +45,15 @@ void mention_partial_point(const std::vector<history::proto::Point>& partial,
   if (!mention.empty()) fmt::print(stderr, "{}\n", mention);
 }
 
+void mention_what_is_gone(const history::SnapshotStatus& snapshot) {
+  for (const auto& [shard, reason] : snapshot.lacking_shards) {
+    fmt::print(stderr, "The drill lacks the volumes of shard {}: {}.\n", shard, reason);
+  }
+  if (snapshot.removed_volumes.empty()) return;
+  fmt::print(stderr, "The drill lacks these volumes, which were removed since: {}.\n",
+             fmt::join(snapshot.removed_volumes, ", "));
+}
+
 // A promotion that went back may be repeated, to finish it, but it cannot go anywhere else.
 Status check_same_point(const wire::Epoch& epoch, const history::PointName& at) {
   const Nanos* time = std::get_if<Nanos>(&at);
@@ -116,7 +125,6 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
     const auto found = session.await<history::SnapshotList>([&](auto done) { site.list(done); })
                            .find(*options.snapshot);
     TRY(found);
-    TRY(found->check_readable(session.config()));
     original = *found;
   }
   const auto status = session.await<Result<DrillStatus>>(
@@ -135,6 +143,7 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
     fmt::print(stderr, "The history no longer has that cut of these databases: {}.\n",
                fmt::join(admin::databases_with(session.config(), status->lacking_volumes), ", "));
   }
+  if (original) mention_what_is_gone(*original);
   if (at) mention_partial_point(status->partial_points, status->point, *at);
   return {};
 }

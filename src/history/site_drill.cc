@@ -181,10 +181,15 @@ void SiteDrill::start(std::optional<PointName> at, Callback<Result<DrillStatus>>
 }
 
 void SiteDrill::start_from(const SnapshotStatus& snapshot, Callback<Result<DrillStatus>> done) {
+  if (snapshot.about.keeps_only_changes() || snapshot.sizes.empty()) {
+    const Status whole = snapshot.check_readable(config_);
+    return done(whole ? fail("snapshot {} has no volume", snapshot.about.name())
+                      : std::unexpected(whole.error()));
+  }
   at_.reset();
   original_ = snapshot;
   past_ = snapshot.about.point();
-  for (const std::string& shard : snapshot.about.shards()) {
+  for (const std::string& shard : std::views::keys(snapshot.nodes_of)) {
     past_->mutable_members()->add_shards(std::to_underlying(wire::shard_id(shard)));
   }
   attempts_ = 0;

@@ -329,6 +329,26 @@ TEST_F(Snapshots, ADrillIsAWritableCloneThatOutlastsIt) {
   EXPECT_TRUE(rig.read(*drill) == expected);
 }
 
+TEST_F(Snapshots, ADrillShowsWhatIsLeftOfIt) {
+  ASSERT_OK(rig.create({"monthly"}));
+  for (const char* node : {"west-0", "west-1"}) {
+    rig.machine(node).kill();
+    ASSERT_OK(rig.machine(node).disk().remove(simulator::folder_of("s1") + "/history"));
+  }
+  rig.hosts().start_the_dead();
+  ASSERT_OK(rig.catch_up());
+  const SnapshotStatus left = rig.snapshots().find("monthly").value();
+  SiteDrill site(rig.env(), rig.config(), "west");
+  const auto drill =
+      rig.wait_for<Result<DrillStatus>>([&](auto done) { site.start_from(left, done); });
+  ASSERT_OK(drill);
+  EXPECT_FALSE(drill->node_of.contains("s1"));
+  const auto log = rig.open(*drill, "s0", "s0.log").value();
+  EXPECT_TRUE(
+      rig.wait_for<Result<Bytes>>([&](auto done) { log->read(0, log->size(), done); }).value() ==
+      rig.read(left, "west-0", "s0.log").value());
+}
+
 TEST(SnapshotInAFlood, CostsOtherDatabasesNoPoint) {
   config::Config config = simulator::config_of(
       {.west_nodes = 1, .shards = 2, .data_bytes = 6 * kMiB, .standby_copies = 1});
