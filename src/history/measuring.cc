@@ -1,5 +1,6 @@
 #include "history/measuring.h"
 
+#include "history/protocol.h"
 #include "history/sending.h"
 
 namespace tidemark::history {
@@ -20,10 +21,15 @@ Measuring::Measuring(env::Loop& loop, store::Store& store,
     : timer_(loop.timer([this] {
         if (asker_) std::exchange(asker_, {})(found_);
       })),
+      stall_watch_(loop, steps_,
+                   [this](const Error& stall) {
+                     if (!has_ended()) found_ = std::unexpected(stall);
+                   }),
       comparer_(
           loop, volumes,
           compare::ask_of(loop, original_of(snapshot, store::OnBad::kFail).compared(), volumes),
           compare::ask_of(loop, ship::Original(store).compared(), volumes), {}) {
+  comparer_.set_most_read_bytes(kAheadBytes);
   step();
 }
 
@@ -34,6 +40,8 @@ void Measuring::ask(Callback<Result<proto::Sent>> done) {
 
 void Measuring::step() {
   comparer_.next([this](const Result<compare::Differences>& next) {
+    if (has_ended()) return;
+    ++*steps_;
     if (next) {
       const std::uint64_t bytes = bytes_of(next->extents);
       found_->set_moved_bytes(found_->moved_bytes() + bytes);

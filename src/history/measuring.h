@@ -5,6 +5,7 @@
 
 #include "compare/comparer.h"
 #include "history/snapshot.h"
+#include "history/stall_watch.h"
 
 namespace tidemark::history {
 
@@ -23,6 +24,8 @@ class Measuring {
   Result<proto::Sent> found_;
   Callback<Result<proto::Sent>> asker_;
   std::unique_ptr<env::Timer> timer_;
+  StallWatch::Steps steps_ = std::make_shared<std::atomic<std::uint64_t>>();
+  StallWatch stall_watch_;
   compare::Comparer comparer_;
 };
 
