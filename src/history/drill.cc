@@ -10,14 +10,13 @@ namespace {
 constexpr std::size_t kMaxDataRuns = 256;
 
 Result<std::vector<nbd::Run>> runs_of(View& view, store::Image& image, const Extent& asked) {
-  std::vector<Extent> data;
-  for (std::uint64_t at = asked.offset; data.size() < kMaxDataRuns; at = data.back().end()) {
-    const auto found = view.next_data(image, {asked.volume, at, asked.end() - at});
-    TRY(found);
-    if (!*found) break;
-    data.push_back(**found);
-  }
-  return nbd::runs_of(asked, data, kMaxDataRuns);
+  auto found = view.data_runs(image, asked, kMaxDataRuns);
+  TRY(found);
+  // The answer may stop short, but not inside a sector.
+  const std::uint64_t end =
+      std::min(asked.end(), store::blocks_to_hold(found->end) * store::kBlockBytes);
+  if (found->end < end) found->runs.push_back({asked.volume, found->end, end - found->end});
+  return nbd::runs_of({asked.volume, asked.offset, end - asked.offset}, found->runs, SIZE_MAX);
 }
 
 }  // namespace

@@ -27,13 +27,19 @@ struct Scanner::Course {
     std::vector<Extent> runs;
     while (started_until < left.end() && started.size() * block_bytes < bytes) {
       if (started_until >= data_end) {
-        const auto run =
-            view.next_data(image, {left.volume, started_until, left.end() - started_until});
-        TRY(run);
-        data_end = *run ? (*run)->end() : left.end();
-        started_until =
-            *run ? (*run)->offset - ((*run)->offset - started_until) % block_bytes : left.end();
-        if (!*run) break;
+        const auto found =
+            view.data_runs(image, {left.volume, started_until, left.end() - started_until}, 1);
+        TRY(found);
+        if (found->runs.empty() && found->end == left.end()) {
+          started_until = data_end = left.end();
+          break;
+        }
+        // Where the search has stopped short, one block is read, and the next job goes on.
+        const Extent run =
+            found->runs.empty() ? Extent{left.volume, found->end, 1} : found->runs[0];
+        if (found->runs.empty()) bytes = 0;
+        data_end = run.end();
+        started_until = run.offset - (run.offset - started_until) % block_bytes;
       }
       started.push_back(
           {left.volume, started_until, std::min(block_bytes, left.end() - started_until)});

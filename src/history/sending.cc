@@ -1,5 +1,7 @@
 #include "history/sending.h"
 
+#include "history/protocol.h"
+
 namespace tidemark::history {
 namespace {
 
@@ -17,6 +19,23 @@ ship::TransferSender::Order order_of(const std::string& shard, const proto::Send
           twin ? std::optional(original_of(twin, store::OnBad::kMark).compared()) : std::nullopt};
 }
 
+// In as many jobs as it takes.
+void find_data(const std::shared_ptr<Snapshot>& snapshot, const Extent& rest, std::size_t most,
+               std::vector<Extent> runs, Callback<Result<std::vector<Extent>>> done) {
+  auto work = [rest, more = most - runs.size()](View& view, store::Image& image) {
+    return view.data_runs(image, rest, more);
+  };
+  auto go_on = [rest, most, weak = std::weak_ptr(snapshot), runs = std::move(runs),
+                done = std::move(done)](const Result<View::DataRuns>& found) mutable {
+    if (!found) return done(std::unexpected(found.error()));
+    runs.insert(runs.end(), found->runs.begin(), found->runs.end());
+    if (runs.size() == most || found->end == rest.end()) return done(std::move(runs));
+    find_data(weak.lock(), {rest.volume, found->end, rest.end() - found->end}, most,
+              std::move(runs), std::move(done));
+  };
+  snapshot->run(kTurnBytes / 4, work, std::move(go_on));
+}
+
 }  // namespace
 
 ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnBad on_bad) {
@@ -26,11 +45,7 @@ ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnB
   };
   original.data_runs = [=](const Extent& extent, std::size_t max_runs,
                            Callback<Result<std::vector<Extent>>> done) {
-    auto work = [=](View& view, store::Image& image) {
-      return ship::data_runs_of(extent, max_runs,
-                                [&](const Extent& rest) { return view.next_data(image, rest); });
-    };
-    snapshot->run(0, work, std::move(done));
+    find_data(snapshot, extent, max_runs, {}, std::move(done));
   };
   original.digests = [=](compare::Pages pages, Callback<Result<compare::Pages>> done) {
     auto work = [pages = std::move(pages)](View& view,

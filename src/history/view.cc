@@ -11,6 +11,9 @@
 namespace tidemark::history {
 namespace {
 
+constexpr std::size_t kMostPatchesInLook = 512;  // Of each span.
+constexpr std::size_t kMostPartsInJob = 4096;
+
 // The shard's other copy may have what this one has lost of its old content.
 Status as_bad_block(Error error, const Extent& extent, std::span<char> out, store::OnBad on_bad) {
   if (error.code != 0 && error.code != ENOENT) return std::unexpected(error);
@@ -136,25 +139,37 @@ void View::prefetch(store::Image& image, std::span<const Extent> extents) {
   if (!live.empty()) image.prefetch(live);
 }
 
-Result<std::optional<Extent>> View::next_data(store::Image& image, Extent extent) {
+// Each look goes into every span, so it takes more patches each time.
+Result<View::DataRuns> View::data_runs(store::Image& image, const Extent& extent,
+                                       std::size_t most) {
   TRY(health());
-  auto is_data = [](const Patchwork::Part& part) { return part.patch && !part.patch->is_zeroes(); };
-  std::optional<Extent> run;  // Of patches, each of which may be just a block.
-  while (extent.length != 0 && (!run || run->length < kTurnBytes)) {
-    const auto parts = cover(extent, 1);
+  DataRuns found{.end = extent.offset};
+  auto add = [&](const Extent& run) {  // False if there is no room for it.
+    const bool follows = !found.runs.empty() && found.runs.back().end() == run.offset;
+    if (!follows && found.runs.size() == most) return false;
+    if (!follows) found.runs.push_back({run.volume, run.offset, 0});
+    found.runs.back().length += run.length;
+    found.end = run.end();
+    return true;
+  };
+  std::size_t seen = 0;
+  for (std::size_t patches = 1; patches <= kMostPatchesInLook && found.end < extent.end();
+       patches *= 2) {
+    const auto parts = cover({extent.volume, found.end, extent.end() - found.end}, patches);
     TRY(parts);
-    const auto& [part, patch] = parts->front();
-    if (is_data(parts->front())) {
-      run = run ? Extent{run->volume, run->offset, run->length + part.length} : part;
-    } else if (run) {
-      break;
-    } else if (!patch) {
-      auto live = image.next_data(part);
-      if (!live || *live) return live;
+    for (const auto& [part, patch] : *parts) {
+      if (patch && !patch->is_zeroes() && !add(part)) return found;
+      while (!patch && found.end < part.end()) {
+        const auto live = image.next_data({part.volume, found.end, part.end() - found.end});
+        TRY(live);
+        if (!*live) break;
+        if (!add(**live) || ++seen >= kMostPartsInJob) return found;
+      }
+      found.end = part.end();
+      if (++seen >= kMostPartsInJob) return found;
     }
-    extent = {extent.volume, part.end(), extent.end() - part.end()};
   }
-  return run;
+  return found;
 }
 
 Status View::fill_digests(store::Image& image, std::vector<store::DigestPage>& pages) {

@@ -41,8 +41,12 @@ class View final : public store::ApplyObserver {
   Result<Bytes> read(store::Image& image, const Extent& extent,
                      store::OnBad on_bad = store::OnBad::kFail);
   void prefetch(store::Image& image, std::span<const Extent> extents);  // As an Image's.
-  // The first run within `extent` that may hold data.
-  Result<std::optional<Extent>> next_data(store::Image& image, Extent extent);
+  struct DataRuns {
+    std::vector<Extent> runs;  // That may hold data, in order.
+    std::uint64_t end = 0;     // Nothing is said of what follows.
+  };
+  // Up to `most`, in as much of `extent` as a brief job can cover. That is never nothing.
+  Result<DataRuns> data_runs(store::Image& image, const Extent& extent, std::size_t most);
   Status fill_digests(store::Image& image, std::vector<store::DigestPage>& pages);
   Status write(store::Image& image, const Extent& extent,
                ByteView data);  // Empty `data` stands for zeroes.

@@ -250,6 +250,40 @@ TEST(Recorder, ALongSaveCanBeInterruptedAndReadsNothingTwice) {
   EXPECT_EQ(log->spans().at(0)->content_bytes(), trim.extent.length);
 }
 
+TEST(View, FindsItsDataInStepsOfBoundedWork) {
+  constexpr std::uint64_t kSize = 200 * kMiB;
+  struct Sparse final : store::Image {
+    Status read(VolumeId /*volume*/, std::uint64_t /*offset*/, std::span<char> out) override {
+      std::ranges::fill(out, '\0');
+      return {};
+    }
+    Result<std::optional<Extent>> next_data(const Extent& extent) override {
+      ++looks;
+      if (extent.end() < kSize) return std::nullopt;
+      return Extent{kFirst, kSize - kBlockBytes, kBlockBytes};
+    }
+    int looks = 0;
+  } image;
+  fake::Disk disk;
+  const auto log = std::make_shared<UndoLog>(UndoFolder{disk, "/history"}, Spans{}, 1);
+  Recorder recorder(log, 1, kGiB, std::nullopt);
+  View view(log, log->hold({}, {{kFirst}, Hold::Kind::kPoint}), nullptr, {});
+  std::vector<store::Record> scattered;
+  for (std::uint64_t at = 0; at < kSize; at += 2 * kBlockBytes) {
+    scattered.push_back({.kind = store::RecordKind::kZero, .extent = {kFirst, at, kBlockBytes}});
+  }
+  ASSERT_OK(recorder.before_apply(image, scattered));
+  std::vector<Extent> data;
+  for (std::uint64_t at = 0; at < kSize;) {
+    const View::DataRuns found = view.data_runs(image, {kFirst, at, kSize - at}, 256).value();
+    EXPECT_LT(std::exchange(image.looks, 0), 5000);
+    ASSERT_GT(found.end, at);
+    at = found.end;
+    data.insert(data.end(), found.runs.begin(), found.runs.end());
+  }
+  EXPECT_THAT(data, testing::ElementsAre(Extent{kFirst, kSize - kBlockBytes, kBlockBytes}));
+}
+
 TEST(Index, FindsWhatAMapFindsAtEveryDepth) {
   fake::Random random(1);
   for (const int count : {0, 1, 73, 74, 73 * 73, 73 * 73 + 1, 20'000}) {
