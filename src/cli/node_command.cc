@@ -2,6 +2,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <fstream>
 
 #include "cli/client_log.h"
 #include "cli/command.h"
@@ -42,9 +43,11 @@ Result<group::Seat> read_seat(const NodeOptions& options) {
   auto own = file ? file->config : config::parse_own_part(*text, path, options.name);
   TRY(own);
   if (!own->nodes.contains(options.name)) return fail("{} has no node \"{}\"", path, options.name);
-  return group::Seat{
-      options.name, std::move(*own), std::move(file),
-      [path](const std::string& held) { return config::parse_document(held, path); }};
+  std::string machine_id;
+  std::ifstream("/etc/machine-id") >> machine_id;
+  return group::Seat{options.name, std::move(*own), std::move(file),
+                     [path](const std::string& held) { return config::parse_document(held, path); },
+                     std::move(machine_id)};
 }
 
 // A shard that has stopped will not serve by waiting, and must not hold up the others' clients.

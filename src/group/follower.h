@@ -17,6 +17,7 @@ struct Seat {
   config::Config config;
   Result<config::Document> file;  // The whole of it, which may have mistakes elsewhere.
   config::Reader read;
+  std::string machine_id;  // Tells the host from another that has had its address. May be empty.
 
   const config::Node& self() const { return config.nodes.at(node); }
 };
@@ -52,6 +53,8 @@ class Follower {
   // The rest is called only once it runs.
   virtual Standing standing() const = 0;
   virtual Result<Rehearsal> rehearse(config::Document next) = 0;
+  // Ends the clients of every volume that is no longer its own in this later config.
+  virtual void give_way_to(const config::Config& later) = 0;
   // Refuses what would harm its own volumes or their clients, or gives the job that makes room.
   virtual Result<DiskJob> prepare(config::Document next) = 0;
   // Called often: finishes what the config that it runs on still asks for.

@@ -4,6 +4,7 @@
 // a later one. It hears of them from an operator, and by asking one node of each site every second.
 // Once it has one, it takes no change from a node or from etcd that an operator has not signed.
 // A promoted node takes an earlier epoch's config only from its own site.
+// A node that one has removed stops, and starts only on a later one that has it again.
 // While the group has none, the source's leader has etcd accept the file that every node runs on.
 #pragma once
 
@@ -29,6 +30,8 @@ class Keeper {
   std::uint64_t fingerprint() const { return fingerprint_; }
   const std::string& problem() const { return problem_; }
   bool misses_the_other_site() const;
+  // If so, the follower serves nothing that this config has rightly given to another node.
+  bool has_heard_of(const proto::Version& version) const;
 
  private:
   enum class Origin {
@@ -41,8 +44,10 @@ class Keeper {
   void begin(Edition edition);
   void run_on(Edition edition, config::Document document);
   void log_whether_the_file_differs() const;
-  Result<Follower::DiskJob> prepare(const Edition& edition, Origin origin,
-                                    config::Document& document);
+  Result<config::Document> heed(const Edition& edition, Origin origin);
+  void hear_of(const proto::Version& version);
+  void leave_the_group(const Edition& removal);
+  std::string removal_folder() const { return seat_.self().data_dir + "/removed"; }
   void store(const Edition& edition, Origin origin, config::Document document);
   void store_again();
   bool predates_the_promotion(const Edition& edition) const;
@@ -71,6 +76,7 @@ class Keeper {
   Edition edition_;
   config::Config config_;  // As that edition has it.
   std::uint64_t fingerprint_ = 0;
+  proto::Version heard_of_;
   bool is_storing_ = false;
   bool is_in_etcd_ = false;  // Its site's was seen to hold that edition, or a later one.
   std::string problem_;

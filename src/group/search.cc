@@ -149,7 +149,7 @@ Result<Edition> Search::choose() {
 // On the stored config, the node makes the files anew and serves those. So silence will not do.
 Result<Edition> Search::choose_for_missing_files(const Edition& latest) const {
   const config::Config config = seat_.read(latest.text())->config;
-  if (gives_a_missing_file_a_path(config)) return latest;
+  if (stored_->missing.empty() || gives_a_missing_file_a_path(config)) return latest;
   const bool is_moved_by_its_file = seat_.file && gives_a_missing_file_a_path(seat_.file->config);
   const std::vector<std::string> unheard = unheard_sources(config);
   if (!is_moved_by_its_file && unheard.empty()) return stored_->edition;

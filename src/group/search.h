@@ -1,6 +1,6 @@
 // Finds the config to start on for a node that has stored none: one that is new, has lost its disk,
-// or was left by 0.1.0. A node that misses a file looks for a later one. It tries until it has one,
-// and says in the log what it waits for.
+// or was left by 0.1.0. A node that misses a file, or was removed, looks for a later one. It tries
+// until it has one, and says in the log what it waits for.
 //
 // An accepted config comes first. Failing that, a host's file will do only if it changes nothing
 // that this node's disks or the site record hold.

@@ -1,1 +1,2 @@
-tidemark_subsystem(USES tm_config tm_cut tm_ship tm_site tm_store tm_wire TESTS_USE tm_simulator)
+tidemark_subsystem(USES tm_config tm_cut tm_group tm_ship tm_site tm_store tm_wire
+                   TESTS_USE tm_simulator)

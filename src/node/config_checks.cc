@@ -254,14 +254,18 @@ void add_hosts_of_namesakes(const config::Config& running, const config::Config&
   }
 }
 
-std::set<std::string> superseded_volumes(const config::Config& running,
-                                         const config::Config& next) {
+std::set<std::string> superseded_volumes(const config::Config& running, const config::Config& next,
+                                         const std::string& node) {
+  std::map<std::string_view, std::uint64_t> births;
+  for (const auto& [name, shard] : next.shards) {
+    for (const config::Volume& volume : shard.volumes) births[volume.name] = volume.born;
+  }
   std::set<std::string> superseded;
   for (const auto& [name, shard] : running.shards) {
     for (const config::Volume& volume : shard.volumes) {
-      const config::Volume* later = find_volume(next, name, volume.name);
-      if (later != nullptr && later->born > known_birth(volume.born))
+      if (!next.nodes.contains(node) || births[volume.name] > known_birth(volume.born)) {
         superseded.insert(volume.name);
+      }
     }
   }
   return superseded;

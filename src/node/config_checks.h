@@ -39,8 +39,10 @@ void add_hosts_of_namesakes(const config::Config& running, const config::Config&
                             const group::proto::Edition& held, const wire::Epoch& epoch,
                             group::proto::Changes& changes);
 
-// The volumes of `running` whose names `next` has given to later ones.
-std::set<std::string> superseded_volumes(const config::Config& running, const config::Config& next);
+// The volumes of `running` whose names `next` has given to later ones, in any shard. All of them if
+// `next` lacks the node, which then hears of no later config.
+std::set<std::string> superseded_volumes(const config::Config& running, const config::Config& next,
+                                         const std::string& node);
 
 // For a node that receives: refuses to adopt a file whose data it would overwrite.
 Status check_new_files(env::Disk& disk, const config::Config& running, const config::Config& next,

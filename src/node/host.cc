@@ -75,11 +75,8 @@ void Host::follow_document() {
       events_.describe(status);
       describe_unfit(unfit_, keeper_.seat().self().site, status);
     };
-    auto has_group_config = [this] { return group::is_accepted(keeper_.edition().version()); };
-    auto config_epoch = [this] { return keeper_.edition().version().epoch(); };
-    node_ = std::make_unique<Node>(
-        env_, config_, name(),
-        Node::Events{describe, events_.make_room, has_group_config, config_epoch});
+    node_ = std::make_unique<Node>(env_, config_, name(), keeper_,
+                                   Node::Events{describe, events_.make_room});
     return events_.after_change();
   }
   events_.before_change();
@@ -138,6 +135,11 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   changes.mutable_removed_volumes()->Assign(change->removed_volumes.begin(),
                                             change->removed_volumes.end());
   changes.set_removes_from_a_shard(change->removes_from_a_shard);
+  for (const auto& [other, unused] : config_.nodes) {
+    if (next.config.nodes.contains(other)) continue;
+    changes.add_removals(fmt::format(
+        "take your word that {} is off: if it is only out of reach, it may serve on", other));
+  }
   add_copies_given_up(config_, next.config, node_->record(), changes);
   add_local_copies_given_up(config_, next.config, node_->record().epoch(), changes);
   add_local_copies(config_, next.config, node_->record().epoch(), changes);
@@ -146,12 +148,11 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   return Rehearsal{std::move(changes), std::move(*check_room)};
 }
 
-Result<Host::DiskJob> Host::prepare(config::Document next) {
-  if (!next.config.nodes.contains(name())) return fail("it has no node {}: stop it", name());
-  // Whether or not it can take this config.
-  node_->withdraw(superseded_volumes(config_, next.config));
-  return check(next.config, false);
+void Host::give_way_to(const config::Config& later) {
+  if (node_) node_->withdraw(superseded_volumes(config_, later, name()));
 }
+
+Result<Host::DiskJob> Host::prepare(config::Document next) { return check(next.config, false); }
 
 Result<Host::DiskJob> Host::check(config::Config& next, bool is_dry_run) const {
   config::keep_own_part(next, config_, name());

@@ -42,6 +42,7 @@ class Host : public nbd::Catalog, private group::Follower {
   void run_on(config::Document document) override;
   Standing standing() const override;
   Result<Rehearsal> rehearse(config::Document next) override;
+  void give_way_to(const config::Config& later) override;
   Result<DiskJob> prepare(config::Document next) override;
   void retire(const group::Edition& edition) override;
   void take_again() override;

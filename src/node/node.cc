@@ -29,10 +29,12 @@ constexpr std::size_t kMaxEarlyRequests = 1024;
 
 }  // namespace
 
-Node::Node(env::Env env, const config::Config& config, const std::string& name, Events events)
+Node::Node(env::Env env, const config::Config& config, const std::string& name,
+           const group::Keeper& keeper, Events events)
     : env_(env),
       config_(config),
       self_(config.nodes.at(name)),
+      keeper_(keeper),
       events_(std::move(events)),
       stored_record_(wire::first_record(config.first_source)),
       gate_(env, config, name,
@@ -150,6 +152,7 @@ void Node::give_word(bool is_for_this_site, Callback<mirror::proto::Testimony> d
         stored && stored->record.epoch().number() > record().epoch().number();
     mirror::proto::Testimony word;
     *word.mutable_epoch() = has_missed_one ? stored->record.epoch() : record().epoch();
+    *word.mutable_config() = keeper_.edition().version();
     word.set_has_word(source_ && source_->confirmation().has_lasting_word());
     word.set_is_unsure(!stored || !membership_->is_informed() || membership_->holds_commits());
     word.set_needs_other_copies(stored && !vigil_->speaks_for_its_site(stored->record));
@@ -193,7 +196,9 @@ const wire::SiteRecord& Node::record() const {
 
 // An empty disk has nothing to lose, and no epoch to compare with.
 bool Node::needs_no_proof(const wire::Epoch& epoch) const {
-  if (!events_.has_group_config() || wire::has_same_terms(record().epoch(), epoch)) return true;
+  // Until the group has a config, nodes may run 0.1.0.
+  const bool has_config = group::is_accepted(keeper_.edition().version());
+  if (!has_config || wire::has_same_terms(record().epoch(), epoch)) return true;
   bool is_empty = !membership_ || !membership_->is_informed();
   for (const auto& [name, shard] : shards_) {
     if (!shard->stored_record().has_epoch()) continue;
@@ -226,7 +231,7 @@ void Node::on_record() {
   if (source_) source_->follow(record());
   // A shard that a later epoch added must not begin in this one. An empty disk has no other shard
   // through which to hear of that epoch.
-  const bool is_outdated = !began_empty_ && events_.config_epoch() > epoch.number();
+  const bool is_outdated = !began_empty_ && keeper_.edition().version().epoch() > epoch.number();
   for (auto& [name, shard] : shards_) {
     const bool must_wait = is_outdated && !shard->stored_record().has_epoch();
     shard->follow(record(), membership_ && membership_->is_informed() && !must_wait);
@@ -246,7 +251,7 @@ void Node::wait_for_members() {
 
 source::SourceSite& Node::source() {
   if (!source_) {
-    source_.emplace(env_, config_, self_, record(),
+    source_.emplace(env_, config_, self_, keeper_, record(),
                     [this](const wire::SiteRecord& news) { membership_->learn(news); });
     if (ordered_epoch_ == record().epoch().number()) source_->confirmation().note_promotion();
     on_leader();
@@ -369,6 +374,11 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
         !why.empty() &&
         (wire::feeds_second_copies(record(), self_.site) || config_.source_copies > 1)) {
       status.add_stopped_second_copies(why);
+    }
+  }
+  for (admin::proto::ShardStatus& part : *status.mutable_shards()) {
+    for (const config::Volume& volume : config_.shards.at(part.name()).volumes) {
+      if (withdrawn_.contains(volume.name)) part.add_missing_volumes(volume.name);
     }
   }
   events_.describe(status);

@@ -10,6 +10,7 @@
 #include "admin/admin.pb.h"
 #include "admin/voter.h"
 #include "config/config.h"
+#include "group/keeper.h"
 #include "mirror/notebook.h"
 #include "nbd/backend.h"
 #include "node/epoch_gate.h"
@@ -27,13 +28,12 @@ class Node : public nbd::Catalog {
  public:
   struct Events {
     std::function<void(admin::proto::NodeStatus&)> describe;  // Adds what only the host knows.
-    std::function<void()> make_room;              // Its site is about to be promoted, or is.
-    std::function<bool()> has_group_config;       // Until then, nodes may run 0.1.0.
-    std::function<std::uint64_t()> config_epoch;  // In which that config was accepted.
+    std::function<void()> make_room;  // Its site is about to be promoted, or is.
   };
 
-  // Opens the stores, which blocks. `config` must outlive it. Destroying it is like a kill.
-  Node(env::Env env, const config::Config& config, const std::string& name, Events events);
+  // Opens the stores, which blocks. `config` and `keeper` outlive it. Destroying it is like a kill.
+  Node(env::Env env, const config::Config& config, const std::string& name,
+       const group::Keeper& keeper, Events events);
   ~Node() override;
 
   // Stops serving, and calls back once all that was acknowledged is durable.
@@ -92,6 +92,7 @@ class Node : public nbd::Catalog {
   env::Env env_;
   const config::Config& config_;
   const config::Node& self_;
+  const group::Keeper& keeper_;
   Events events_;
   bool is_stopping_ = false;
   bool began_empty_ = true;  // No shard had a role before this start.

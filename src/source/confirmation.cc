@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "group/keeper.h"
 #include "mirror/notebook.h"
 #include "wire/pack.h"
 
@@ -23,11 +24,12 @@ std::size_t shifts_of(std::size_t nodes) { return 1 + (nodes - 1) / kNodesInShif
 
 }  // namespace
 
-Confirmation::Confirmation(env::Env env, const config::Config& config, std::string node,
+Confirmation::Confirmation(env::Env env, const config::Config& config, const group::Keeper& keeper,
                            std::uint64_t epoch, Callback<const wire::Epoch&> on_higher_epoch)
     : env_(env),
       config_(config),
-      node_(std::move(node)),
+      keeper_(keeper),
+      node_(keeper.seat().node),
       site_(config.nodes.at(node_).site),
       epoch_(epoch),
       on_higher_epoch_(std::move(on_higher_epoch)),
@@ -110,6 +112,8 @@ void Confirmation::on_answer(const std::string& node, const env::Message& messag
   const bool is_ours = theirs.number() == epoch_ && theirs.source_site() == site_;
   if (theirs.number() > epoch_) {
     env_.loop.post(lifetime_.guard([this, theirs] { on_higher_epoch_(theirs); }));
+  } else if (!keeper_.has_heard_of(answer->config()) && rule_holds("hear-of-the-config-first")) {
+    return lines_.at(node).ask_again->set(kAskAgainAfter);
   } else if (config_.nodes.at(node).site == site_) {
     if (is_ours && answer->has_word()) return take_word(node, Nanos::max());
   } else if (is_ours || theirs.number() < epoch_) {

@@ -11,6 +11,9 @@
 //
 // The word is never stored: no absence is too short for a promotion. Nor does a site that serves
 // nothing look alive, so the word soon lapses unless a shard serves on it.
+//
+// A node's word counts only once this one has heard of that node's config, which may have given its
+// volumes to another.
 #pragma once
 
 #include <map>
@@ -20,13 +23,18 @@
 #include "env/dialer.h"
 #include "mirror/notes.pb.h"
 
+namespace tidemark::group {
+class Keeper;
+}
+
 namespace tidemark::source {
 
 class Confirmation {
  public:
-  // `config` outlives it. `on_higher_epoch` runs in a turn of its own, and may destroy it.
-  Confirmation(env::Env env, const config::Config& config, std::string node, std::uint64_t epoch,
-               Callback<const wire::Epoch&> on_higher_epoch);
+  // `config` and `keeper` outlive it. `on_higher_epoch` runs in a turn of its own, and may destroy
+  // it.
+  Confirmation(env::Env env, const config::Config& config, const group::Keeper& keeper,
+               std::uint64_t epoch, Callback<const wire::Epoch&> on_higher_epoch);
 
   bool has_word() const { return env_.clock.boot() < word_until_; }
   bool has_lasting_word() const { return word_until_ == Nanos::max(); }
@@ -52,6 +60,7 @@ class Confirmation {
 
   env::Env env_;
   const config::Config& config_;
+  const group::Keeper& keeper_;
   std::string node_;
   std::string site_;
   std::uint64_t epoch_;

@@ -5,7 +5,9 @@
 
 #include "admin/problem_code.h"
 #include "base/rules.h"
+#include "config/address.h"
 #include "group/companions.h"
+#include "group/keeper.h"
 #include "group/placement.h"
 #include "source/far_cuts.h"
 #include "wire/members.h"
@@ -17,6 +19,13 @@ namespace {
 std::vector<std::string> shard_names(const config::Config& config) {
   const auto names = std::views::keys(config.shards);
   return {names.begin(), names.end()};
+}
+
+// A machine's id is not to leave it, so this has a checksum.
+std::string host_of(const group::Seat& seat) {
+  const auto sum = std::to_underlying(store::checksum_of("tidemark " + seat.machine_id));
+  return fmt::format("{} (machine {:08x})", config::format_address(seat.self().address),
+                     sum & UINT32_MAX);
 }
 
 mirror::Group group_of(const config::Config& config, const std::string& site,
@@ -117,13 +126,14 @@ ship::Terms terms_of(const config::Shard& shard, const wire::Epoch& epoch) {
 }
 
 SourceSite::SourceSite(env::Env env, const config::Config& config, const config::Node& node,
-                       const wire::SiteRecord& record,
+                       const group::Keeper& keeper, const wire::SiteRecord& record,
                        const std::function<void(const wire::SiteRecord&)>& on_news)
     : env_(env),
       config_(config),
       node_(node),
+      host_(host_of(keeper.seat())),
       epoch_(record.epoch()),
-      confirmation_(env, config, node.name, epoch_.number(),
+      confirmation_(env, config, keeper, epoch_.number(),
                     [on_news, site = node.site](const wire::Epoch& higher) {
                       on_news(wire::record_entering(higher, site));
                     }),

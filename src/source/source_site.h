@@ -23,7 +23,7 @@ void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardSt
 class SourceSite {
  public:
   SourceSite(env::Env env, const config::Config& config, const config::Node& node,
-             const wire::SiteRecord& record,
+             const group::Keeper& keeper, const wire::SiteRecord& record,
              const std::function<void(const wire::SiteRecord&)>& on_news);
 
   void follow(const wire::SiteRecord& record);
@@ -34,6 +34,8 @@ class SourceSite {
 
   const config::Config& config() const { return config_; }
   const config::Node& node() const { return node_; }
+  // Its address and machine. No two processes have the same at one time.
+  const std::string& host() const { return host_; }
   const wire::Epoch& epoch() const { return epoch_; }
   const rejoin::Interim& interim() const { return interim_; }
   void note_commit_at_standby() { interim_.note_commit_at_standby(); }
@@ -50,6 +52,7 @@ class SourceSite {
   env::Env env_;
   const config::Config& config_;
   const config::Node& node_;
+  std::string host_;
   wire::Epoch epoch_;
   Confirmation confirmation_;
   rejoin::Interim interim_;
