@@ -77,7 +77,15 @@ void Guard::ask_for_title() {
   if (rule_holds("ask-for-the-title")) title_ = events_.ask_for_title([this] { timer_->set(0ns); });
 }
 
+// The leader leaves the run as it is. An etcd that went back shows an earlier run, and serial.
+bool Guard::is_by_another_run(const Custody& key) const {
+  return adopted_ && key.epoch() == options_.epoch && key.serial() > serial_ && !key.is_void() &&
+         key.run() != run_ && key.run() != adopted_->custody.run() &&
+         rule_holds("give-way-to-another-run");
+}
+
 bool Guard::is_superseded() const {
+  if (is_claimed_) return true;
   return wire::is_later(owner_in(key_.value(), options_.epoch), options_.owner) &&
          rule_holds("only-the-owner-unseals");
 }
@@ -100,7 +108,7 @@ bool Guard::mirrors_before_unsealing() const {
 
 void Guard::set_options(Options options) {
   if (options.terms != options_.terms) trail_.reset();
-  if (!options.needs_lease) title_.reset();  // Nobody would answer it any more.
+  if (!options.has_local_copy) title_.reset();  // Nobody would answer it any more.
   options_ = std::move(options);
   neighbours_.set_options(options_.neighbours);
 }
@@ -157,19 +165,25 @@ bool Guard::advance() {
   return true;
 }
 
-bool Guard::has_lease(bool needs_open_link) const {
-  if (!options_.needs_lease || !rule_holds("answer-under-a-lease")) return true;
-  if (is_displaced_ || sealing_since_) return false;
-  // A machine whose clocks were frozen learns of that first by its closed links.
-  auto grants = [&, now = env_.clock.boot()](const auto& link) {
-    return (link->is_open() || !needs_open_link) && now < link->leased_until();
-  };
+// By one link of every value that the key may have.
+bool Guard::is_granted(const auto& grants) const {
   auto grant = [&](const Links& all) { return !binds(all) || std::ranges::any_of(all, grants); };
   return grant(registered_) && std::ranges::all_of(in_doubt_, grant);
 }
 
-bool Guard::check_lease() {
-  const bool has_it = has_lease() && has_title();
+bool Guard::has_lease(bool needs_open_link) const {
+  if (!rule_holds("answer-under-a-lease")) return true;
+  if (is_displaced_ || sealing_since_) return false;
+  // A machine whose clocks were frozen learns of that first by its closed links.
+  return is_granted([&, now = env_.clock.boot()](const auto& link) {
+    return (link->is_open() || !needs_open_link) && now < link->leased_until();
+  });
+}
+
+bool Guard::check_lease(Round round) {
+  auto vouches = [round](const auto& link) { return link->vouched_for() >= round; };
+  const bool has_it =
+      (is_granted(vouches) || !rule_holds("a-read-asks-a-neighbour")) && has_lease() && has_title();
   is_lease_awaited_ |= !has_it;
   return has_it;
 }
@@ -484,6 +498,9 @@ void Guard::adopt() {
   const bool was_mirrored = !registered_.empty();
   const bool had_lease = has_lease(false);  // The death of its last neighbour holds up no write.
   const bool is_of_this_owner = wire::same(owner_in(custody, options_.epoch), options_.owner);
+  if (is_of_this_owner && is_by_another_run(custody) && !std::exchange(is_claimed_, true)) {
+    events_.on_claimed();
+  }
   has_named_an_heir_ = names_an_heir(custody);
   registered_.clear();
   in_doubt_.clear();
@@ -499,7 +516,7 @@ void Guard::adopt() {
                       (custody.state() == Custody::MIRRORED ||
                        (custody.state() == Custody::SEALED && sealing_since_));
   is_displaced_ = !is_own && custody.state() != Custody::ALONE && custody.epoch() >= options_.epoch;
-  is_displaced_ |= !is_of_this_owner;
+  is_displaced_ |= !is_of_this_owner || is_claimed_;
   if (!is_own) registered_.clear();
   if (is_displaced_) {
     title_.reset();

@@ -4,8 +4,9 @@
 // known, each record up to answerable() is in one of the tails that the value names. A value that
 // names none is ALONE. So, in effect, is one that names a released tail: a takeover must fence them
 // all. While a value of somebody else's stands, answerable() does not move. A later owner's
-// value is never replaced. If a swap came when it had no lease, the shard may have been handed over
-// and etcd have forgotten that, so it then answers nothing until its mirror/title.h is clear.
+// value is never replaced, nor a later run's. If a swap came when it had no lease, the shard may
+// have been handed over and etcd have forgotten that, so it then answers nothing until its
+// mirror/title.h is clear.
 #pragma once
 
 #include "mirror/disk_watch.h"
@@ -26,7 +27,7 @@ class Guard {
     std::uint64_t terms = 0;       // By sum_of().
     std::uint64_t tail_bytes = 0;  // It goes alone when the standby is further behind than this.
     Nanos read_interval{};         // Bounds how long a change that others made goes unnoticed.
-    bool needs_lease = false;      // The shard can be handed over; see mirror/lease.h.
+    bool has_local_copy = false;
     wire::Owner owner;
   };
   // None may destroy the guard.
@@ -47,6 +48,8 @@ class Guard {
     // Null if the shard cannot have been handed over.
     std::function<std::unique_ptr<Title>(Callback<> on_clear)> ask_for_title;
     std::function<Lsn()> answered_up_to;
+    // A restore, or another machine under this node's name, has changed the key. This is final.
+    Callback<> on_claimed;
   };
 
   // The key must be ALONE or of an earlier epoch, and this run must have appended nothing yet.
@@ -57,9 +60,11 @@ class Guard {
   void begin_under(const env::Entry& seal);
 
   Lsn answerable() const { return answerable_; }
-  // Whether it is sure that no other node has answered for the shard by now. If it is not,
-  // on_answerable follows once it is.
-  bool check_lease();
+  // Whether it is sure that no other node has answered for the shard by now, and, whatever its
+  // clocks have done, when `round` began. If it is not, on_answerable follows once it is.
+  bool check_lease(Round round = {});
+  Round begin_round() { return neighbours_.begin_round(); }
+  bool is_claimed() const { return is_claimed_; }
   // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
   bool is_present() const { return is_present_; }
   bool is_mirrored() const;
@@ -109,6 +114,8 @@ class Guard {
   void pin_unsent();
   bool advance();
   bool has_lease(bool needs_open_link = true) const;
+  bool is_granted(const auto& grants) const;
+  bool is_by_another_run(const Custody& key) const;
   bool has_title() const { return !title_ || title_->is_clear(); }
   void ask_for_title();
   bool is_superseded() const;
@@ -167,6 +174,7 @@ class Guard {
   std::unique_ptr<Title> title_;
   bool has_named_an_heir_ = false;             // With no bar, in the key or in a swap in doubt.
   Custody::Cause cause_ = Custody::HUNG_DISK;  // Of a seal that it writes.
+  bool is_claimed_ = false;
   bool is_present_ = true;
   bool is_lease_awaited_ = false;
   Callback<> on_alone_;

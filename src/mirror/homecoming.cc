@@ -202,6 +202,7 @@ void Homecoming::claim() {
              trail && !is_forgotten) {
     *next.mutable_trail() = std::move(*trail);
   }
+  next.set_run(env_.loop.random());
   *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
   key_.swap(next, [this](wire::Swap outcome) {
     // A node that comes back faster than it is taken over would else never let a cut through. The

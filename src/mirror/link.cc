@@ -1,6 +1,5 @@
 #include "mirror/link.h"
 
-#include "mirror/lease.h"
 #include "wire/pack.h"
 
 namespace tidemark::mirror {
@@ -152,11 +151,16 @@ void Link::tick() {
   if (is_lease_ending || env_.clock.steady() >= next_ping_) ping();
 }
 
+void Link::ping_for_the_round() {
+  if (is_open() && !awaits_pong_ && pinged_for_ < source_.round()) ping();
+}
+
 void Link::ping() {
   proto::ToKeeper request;
   request.set_ping(true);
   awaits_pong_ = true;
   pinged_at_ = env_.clock.boot();
+  pinged_for_ = source_.round();
   channel_->send(source_.pack(request));
 }
 
@@ -187,7 +191,9 @@ Status Link::on_message(const env::Message& message) {
   if (ack->is_pong() && std::exchange(awaits_pong_, false)) {
     has_answered_ = true;
     leased_until_ = pinged_at_ + kLease;
+    vouched_for_ = pinged_for_;
     next_ping_ = env_.clock.steady() + kPingInterval;
+    ping_for_the_round();
   }
   return {};
 }

@@ -7,6 +7,7 @@
 
 #include "env/dialer.h"
 #include "mirror/custody.h"
+#include "mirror/lease.h"
 #include "mirror/run.h"
 #include "store/store.h"
 
@@ -23,6 +24,8 @@ class RunSource {
   RunSource(store::Store& store, Bytes secret) : store_(store), reader_(store, std::move(secret)) {}
   const store::Store& store() const { return store_; }
   void set_trim(Lsn trim) { trim_ = trim; }
+  Round begin_round() { return round_ = Round{std::to_underlying(round_) + 1}; }
+  Round round() const { return round_; }
   bool has_records_from(Lsn lsn) const;  // And will for a while yet.
   Result<Packed> run_from(Lsn lsn);
   env::Message pack(proto::ToKeeper& request, Bytes body = {}) const;
@@ -31,6 +34,7 @@ class RunSource {
   store::Store& store_;
   RunReader reader_;
   Lsn trim_{};
+  Round round_{};
 };
 
 class Link {
@@ -51,6 +55,7 @@ class Link {
   void fetch(Lsn from, Callback<const proto::Tail&> done);
   void pump();
   void tick();
+  void ping_for_the_round();  // Or as soon as the last ping is answered.
   void close(const Error& reason);
   void close_if_unsound();
   // Asks the neighbour to destroy the tail, until it answers. That works on a closed link too.
@@ -65,6 +70,8 @@ class Link {
   bool is_released() const { return is_released_; }
   // Until then, by Clock::boot(), no takeover that needs this tail has given the shard away.
   Nanos leased_until() const { return leased_until_; }
+  // The tail was not yet fenced at some moment after this round began.
+  Round vouched_for() const { return vouched_for_; }
   bool is_live() const { return is_open() && end_ >= live_from_; }
   std::optional<Lsn> sent() const { return is_open() && !is_copying_ ? sent_ : std::nullopt; }
   std::uint64_t unsent_bytes() const {
@@ -98,6 +105,8 @@ class Link {
   Nanos next_ping_{};
   Nanos pinged_at_{};  // By Clock::boot().
   Nanos leased_until_ = Nanos::min();
+  Round pinged_for_{};
+  Round vouched_for_{};
   bool is_copying_ = false;
   bool copies_from_disk_ = false;
   bool has_forwarded_ = false;

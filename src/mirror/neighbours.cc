@@ -180,6 +180,12 @@ void Neighbours::tick() {
   if (std::ranges::none_of(to_others(links_, options_), &Link::is_live)) stopwatch_.clear();
 }
 
+Round Neighbours::begin_round() {
+  const Round round = source_.begin_round();
+  for (const auto& link : to_others(links_, options_)) link->ping_for_the_round();
+  return round;
+}
+
 void Neighbours::pump(Lsn trim) {
   source_.set_trim(trim);
   std::uint64_t unsent = 0;

@@ -33,6 +33,7 @@ class Neighbours {
   void tend(std::optional<Lsn> begin, const Links& needed);
   void close_all(const Error& reason);
   void tick();
+  Round begin_round();
   // Sends what the journal has gained: promptly to the neighbour that is furthest ahead, and in
   // batches to the other. They may drop what precedes `trim`.
   void pump(Lsn trim);

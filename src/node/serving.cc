@@ -66,7 +66,8 @@ Status Serving::start(bool is_just_promoted) {
        later([this](const std::string& why) {
          give_up_as_stranded(why + ". Put that neighbour's own disk back");
        }),
-       [this] { on_noted(); }, [this](const mirror::proto::Note& note) { on_short(note); }});
+       [this] { on_noted(); }, [this](const mirror::proto::Note& note) { on_short(note); },
+       [this] { copy_.env.loop.post(lifetime_.guard([this] { on_claimed(); })); }});
   TRY(primary);
   primary_ = std::move(*primary);
   volumes_.emplace(copy_, *primary_);
@@ -160,6 +161,14 @@ void Serving::on_noted() {
   state().clear_owed_epoch();
   state().clear_owed();
   copy_.disk.save_state([] {});
+}
+
+// Of two disks that start, only the first that etcd notes may serve.
+void Serving::on_claimed() {
+  if (!primary_->must_start_again()) return;
+  copy_.env.log.warn("{}: a restore or another machine has claimed it, so its disk is judged anew",
+                     copy_.shard.name);
+  copy_.change_role({"the shard is starting again", ESHUTDOWN});
 }
 
 // At its next start the link may be down.

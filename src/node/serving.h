@@ -46,6 +46,7 @@ class Serving : public Role {
   void await_bar(Nanos until);
   void on_serving();
   void on_noted();
+  void on_claimed();
   void on_short(const mirror::proto::Note& owed);
   void give_up_as_stranded(const std::string& why);
 

@@ -36,17 +36,30 @@ Status check_share(const Extent& extent, ByteView data, std::uint64_t part_bytes
 template <typename T>
 Callback<Result<T>> Frontend::when_showable(const Extent& extent, Callback<Result<T>> done) {
   const auto place = reading_.insert(reading_.end(), {extent, std::move(done)});
-  return [self = shared_from_this(), place](Result<T> found) {
-    if (self->store_ == nullptr) return;
+  auto show = [this, place](Result<T> found) {
     const Extent shown = place->extent;
     auto reply = std::get<Callback<Result<T>>>(std::move(place->done));
-    self->reading_.erase(place);
+    reading_.erase(place);
     if (!found) return reply(std::move(found));
-    self->await_showable(
+    await_showable(
         shown, [found = std::move(found), reply = std::move(reply)](const Status& open) mutable {
           reply(open ? std::move(found) : std::unexpected(open.error()));
         });
   };
+  const mirror::Round round = guard_ != nullptr ? guard_->begin_round() : mirror::Round{};
+  return [self = shared_from_this(), show, round](Result<T> found) {
+    if (self->store_ == nullptr) return;
+    if (!found || self->has_lease(round)) return show(std::move(found));
+    self->unvouched_[round] = [show, found = std::move(found)]() mutable {
+      show(std::move(found));
+    };
+  };
+}
+
+void Frontend::show_what_is_vouched_for() {
+  while (!unvouched_.empty() && has_lease(unvouched_.begin()->first)) {
+    unvouched_.extract(unvouched_.begin()).mapped()();
+  }
 }
 
 // A write's client may have died, and its successor must not see the range change under it.
@@ -226,6 +239,7 @@ Lsn Frontend::answerable() const {
 }
 
 void Frontend::on_store_progress() {
+  show_what_is_vouched_for();
   for (Pending& pending : std::exchange(unleased_, {})) answer_under_lease(std::move(pending));
   auto is_due = [this] { return !pending_.empty() && pending_.front().until <= answerable(); };
   // One look at the clock does for all that was due before it.
@@ -260,6 +274,7 @@ void Frontend::close(const Error& reason) {
   gate_ = nullptr;
   guard_ = nullptr;
   closed_because_ = reason;
+  unvouched_.clear();
   for (Reading& reading : std::exchange(reading_, {})) {
     std::visit([&](auto& done) { done(std::unexpected(reason)); }, reading.done);
   }

@@ -67,7 +67,10 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   void await_showable(const Extent& extent, Callback<Status> done);
   std::optional<cut::Ticket> sequence();
   Lsn answerable() const;
-  bool has_lease() { return guard_ == nullptr || guard_->check_lease(); }
+  bool has_lease(mirror::Round round = {}) {
+    return guard_ == nullptr || guard_->check_lease(round);
+  }
+  void show_what_is_vouched_for();
   void answer_under_lease(Pending pending);
   void answer(Pending pending);
 
@@ -76,7 +79,8 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   mirror::Guard* guard_;
   Error closed_because_;
   std::map<VolumeId, std::uint64_t> withdrawals_;  // How many there have been.
-  std::list<Reading> reading_;                     // In the store.
+  std::list<Reading> reading_;                     // Until they are vouched for.
+  std::map<mirror::Round, Callback<>> unvouched_;  // Of those: read, but no neighbour has answered.
   std::deque<Blocked> blocked_;    // Waiting for room, or for a turn. The NBD server bounds them.
   std::deque<Pending> pending_;    // In journal order.
   std::vector<Pending> unleased_;  // They wait only for the lease.

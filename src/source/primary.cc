@@ -165,7 +165,7 @@ void Primary::on_home() {
           [this] { site_->station().note_keeping_up(); },
           [this] { return local_feed_ ? local_feed_->needs_from() : std::nullopt; },
           [this] { return bequest(); }, std::bind_front(&Primary::ask_for_title, this),
-          [this] { return gate_.answerable(); }});
+          [this] { return gate_.answerable(); }, [this] { events_.on_claimed(); }});
   if (const auto seal = clearance_->standing_seal()) guard_->begin_under(*seal);
 }
 
@@ -185,7 +185,7 @@ mirror::Guard::Options Primary::guard_options() const {
       .tail_bytes =
           kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
       .read_interval = etcd_interval(config, 1s),
-      .needs_lease = config.source_copies > 1,
+      .has_local_copy = config.source_copies > 1,
       .owner = wire::last_move(terms_.epoch, terms_.shard)};
 }
 

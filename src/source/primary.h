@@ -35,6 +35,7 @@ class Primary {
     Callback<std::string> on_stranded;  // As in mirror::Homecoming.
     Callback<> on_noted;                // etcd knows this run.
     Callback<mirror::proto::Note> on_short;
+    Callback<> on_claimed;  // As in mirror::Guard.
   };
 
   static Result<std::unique_ptr<Primary>> start(env::Env env, store::Store& store, SourceSite& site,
@@ -66,6 +67,7 @@ class Primary {
   // Stops serving for good, seals the shard, and leaves the rest to the leader.
   void hand_over(Callback<> on_sealed);
   bool is_present() const { return gate_.is_joined(); }  // As in mirror::Guard.
+  bool must_start_again() const { return guard_ && guard_->is_claimed() && !is_sealing_; }
   bool is_handing_over() const { return is_handing_over_; }
   bool has_shipped_past(Lsn lsn) const { return guard_ && guard_->last_delivered() > lsn; }
   bool may_be_handed_over() const { return guard_ && guard_->may_be_handed_over(); }

@@ -1,4 +1,4 @@
-// The lease of a shard that can be handed over. Shard s0 is on east-0.
+// The lease of a mirrored shard. Shard s0 is on east-0.
 #include "mirror/lease.h"
 
 #include "simulator/tests/scenario.h"
@@ -80,14 +80,40 @@ TEST_F(Lease, HoldsUpNothingThroughAnEverydayStallOrTheLossOfANeighbourAndEtcd) 
   for (int round = 0; round < 400; ++round) ASSERT_EQ(ask(), 3) << round;
 }
 
-TEST_F(Lease, IsNotNeededWhereNothingIsHandedOver) {
-  for (const auto& [copies, mirrors] :
-       {std::pair(1, config::Mirrors::kAuto), std::pair(2, config::Mirrors::kOff)}) {
-    start(copies, mirrors);
+// A restore can give the shard to another machine.
+TEST_F(Lease, IsNeededWithNoLocalCopyToo) {
+  start(1);
+  cut_off();
+  cluster_->run_for(mirror::kLease);
+  EXPECT_EQ(ask(2s), 0);
+  heal();
+  EXPECT_EQ(ask(5s), 6);
+}
+
+TEST_F(Lease, IsNotNeededWithoutMirrors) {
+  for (const int copies : {1, 2}) {
+    start(copies, config::Mirrors::kOff);
     cut_off();
     cluster_->run_for(10s);
     EXPECT_EQ(ask(), 3);
   }
+}
+
+// a-read-asks-a-neighbour
+TEST_F(Lease, ShowsNothingOnAHostThatWasFrozenWithItsClocks) {
+  start(2);
+  fake::Machine& old_owner = cluster_->machine("east-0");
+  old_owner.pause();
+  old_owner.clock().freeze(30s);
+  cut_off();
+  cluster_->run_for(30s);
+  ASSERT_OK(cluster_->hosts().node("east-1")->open("s0.data"));
+  old_owner.resume();
+  auto count = [this](const auto& outcome) { answers_ += outcome.has_value() ? 1 : 0; };
+  volume_->read(0, 4096, count);
+  volume_->block_status(0, 4096, count);
+  cluster_->world().run_for(5s);
+  EXPECT_EQ(answers_, 0);
 }
 
 }  // namespace

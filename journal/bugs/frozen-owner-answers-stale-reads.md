@@ -1,0 +1,20 @@
+# An owner that was frozen with its clocks answered stale reads
+
+**Found** in the design of [the lease](../lease.md), and written into the manual as an assumption. The tester of known bugs showed it on real processes.
+
+**Showed:** a node was stopped together with its clocks, its shard was handed over, and the heir took a write. The node woke cut off,
+and answered about 40 reads with the old data over 2 s.
+
+**Cause:** the lease goes by the owner's own clock.
+
+**Fix:** each read and block status begins a round as it goes to the store. It is answered once a neighbour has answered a ping of that round or
+a later one, for every value that the key may have. A link has one ping under way, so reads that come meanwhile share the next.
+The ping travels while the disk reads. A write's own acknowledgement shows the same already.
+
+**Rejected:** a round for each flush. A flush shows no data, and what it confirms is true on the heir too. It would add a round trip to
+every commit of an engine. It stays under the timed lease.
+
+**Cost:** on a mirrored shard, a read takes at least one round trip inside the site, and up to two if a ping is under way. If both
+neighbours hang, reads wait until the shard has gone alone, which takes 0.7 s, or until etcd is back.
+
+**Test:** `Lease.ShowsNothingOnAHostThatWasFrozenWithItsClocks`. The rule is `a-read-asks-a-neighbour`.
