@@ -65,6 +65,7 @@ class Link {
   bool is_open() const { return channel_ != nullptr; }
   // It is open, and the neighbour neither complains nor leaves it unanswered.
   bool is_sound() const;
+  bool is_late() const { return unanswered_ticks_ > 1; }
   bool is_beyond_recovery() const { return !is_open() || !complaint_.empty(); }
   // Nobody has fenced the tail, and nobody can.
   bool is_released() const { return is_released_; }

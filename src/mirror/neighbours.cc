@@ -68,7 +68,7 @@ std::shared_ptr<Link> Neighbours::link_to(const std::string& node) const {
   return link == links_.end() ? nullptr : *link;
 }
 
-std::vector<std::string> Neighbours::wanted_nodes() const {
+std::vector<std::string> Neighbours::wanted_nodes(Lsn begin, bool is_alone) const {
   std::vector<std::string> nodes;
   bool has_any_failed = false;
   for (const std::string& node : other_nodes(options_)) {
@@ -77,8 +77,15 @@ std::vector<std::string> Neighbours::wanted_nodes() const {
     if (nodes.size() == kNeighbours) break;
   }
   const std::string& own = own_node(options_);
-  if ((has_any_failed || link_to(own)) && !is_shunned(own) &&
-      std::ranges::none_of(to_others(links_, options_), &Link::is_live) &&
+  auto others = to_others(links_, options_);
+  const bool has_lost_all =
+      (has_any_failed || link_to(own)) && std::ranges::none_of(others, &Link::is_live);
+  // Writes go on alone before silent neighbours count as failed, and a burst could pass the
+  // journal.
+  const bool may_lose_all = is_alone && has_records_from(begin) &&
+                            std::ranges::any_of(others, &Link::is_live) &&
+                            std::ranges::all_of(others, &Link::is_late);
+  if ((has_lost_all || may_lose_all) && !is_shunned(own) &&
       rule_holds("keep-the-tail-while-alone")) {
     nodes.push_back(own);
   }
@@ -100,7 +107,8 @@ void Neighbours::note_failures() {
 
 void Neighbours::tend(std::optional<Lsn> begin, const Links& needed) {
   note_failures();
-  const auto wanted = begin && obstacle().empty() ? wanted_nodes() : std::vector<std::string>{};
+  const auto wanted = begin && obstacle().empty() ? wanted_nodes(*begin, needed.empty())
+                                                  : std::vector<std::string>{};
   std::erase_if(links_, [&](const auto& link) {
     if (std::ranges::count(needed, link) + std::ranges::count(wanted, link->name().node()) == 0) {
       link->close({"it is not needed"});

@@ -58,7 +58,7 @@ class Neighbours {
   void copy_tail();
   void copy_from_journal(const std::shared_ptr<Link>& link, Lsn from);
   void note_failures();
-  std::vector<std::string> wanted_nodes() const;
+  std::vector<std::string> wanted_nodes(Lsn begin, bool is_alone) const;
   std::shared_ptr<Link> link_to(const std::string& node) const;
   bool is_shunned(const std::string& node) const;
 
