@@ -110,7 +110,9 @@ def test_a_promotion_renames_the_exports_and_a_restore_that_loses_nothing_does_n
     write_and_replicate(lab, b"old")
     lab.kill("east")
     lab.promote()
-    assert connect(prepared).pread(3, 0) == b"old"
+    with pytest.raises(nbd.Error):
+        connect(prepared)
+    assert lab.connect("west", VOLUME).pread(3, 0) == b"old"
     lab.start("east")
     lab.wait_for_status("east", state="fenced", problems=[])
     lab.tidemark("rejoin", site="east", yes=True)

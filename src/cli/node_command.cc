@@ -164,7 +164,7 @@ Status run_node(const NodeOptions& options) {
                          [&] { reserve.lend(); }});
   nbd::Endpoints endpoints{.unix_path = self.nbd_socket, .volume_behind = map::device_of};
   if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};
-  node::ExportNames exports(*host, self.nbd_address.has_value());
+  node::ExportNames exports(*host);
   map::Desk desk(world, session.config(), self.name, *host, exports);
   std::error_code ignored;
   const bool was_cut_short = std::filesystem::is_socket(self.nbd_socket, ignored);

@@ -27,17 +27,14 @@ Result<std::shared_ptr<nbd::Export>> ExportNames::open(const std::string& name) 
   const std::string volume =
       name.ends_with(admin::kStaleSuffix) ? name : name.substr(0, name.find('@'));
   auto opened = host_.open(volume);
-  const std::string life = lives()[volume];
-  const std::string present = admin::export_name(volume, life);
-  // No client can have used this socket before the group's first promotion.
-  const bool is_first_here =
-      name == volume && life == "2" && host_.node().record().epoch().number() == 2 && !is_on_tcp_;
-  if (!opened || name == present || is_first_here || !rule_holds("rename-what-went-back")) {
+  const std::string present = admin::export_name(volume, lives()[volume]);
+  if (!opened || name == present || !rule_holds("rename-what-went-back")) {
     return opened;
   }
   return std::unexpected(Error{
-      fmt::format("volume {} has gone back, and is now {}: stop what used it, and attach anew",
-                  volume, present),
+      fmt::format(
+          "volume {} has moved or gone back, and is now {}: stop what used it, and attach anew",
+          volume, present),
       ENOENT});
 }
 

@@ -16,7 +16,7 @@ class DeskOfEast : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_OK(cluster.start(simulator::kLight));
-    exports.emplace(*cluster.hosts().host("east-0"), false);
+    exports.emplace(*cluster.hosts().host("east-0"));
     desk.emplace(cluster.machine("east-0").env(), cluster.config(), "east-0",
                  *cluster.hosts().host("east-0"), *exports, [this] { return links; });
   }

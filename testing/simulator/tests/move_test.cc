@@ -43,7 +43,7 @@ class Move : public testing::Test {
   }
 
   Result<std::shared_ptr<nbd::Export>> open(const std::string& node, const std::string& name) {
-    return node::ExportNames(*cluster_->hosts().host(node), false).open(name);
+    return node::ExportNames(*cluster_->hosts().host(node)).open(name);
   }
   bool reads(nbd::Export& volume) {
     auto has_read = std::make_shared<bool>();
