@@ -11,11 +11,12 @@ constexpr int kIntervalsBetweenReads = 10;  // While idle, to notice that etcd h
 }  // namespace
 
 EtcdNote::EtcdNote(env::Env env, store::Store& store, std::string shard, std::uint64_t epoch,
-                   Callback<> on_change)
+                   Writer writer, Callback<> on_change)
     : env_(env),
       store_(store),
       shard_(std::move(shard)),
       epoch_(epoch),
+      writer_(std::move(writer)),
       on_change_(std::move(on_change)),
       key_(note_key(env, shard_)),
       timer_(env.loop.timer([this] { step(); })) {
@@ -66,6 +67,8 @@ void EtcdNote::on_answer() {
 proto::StoredNote EtcdNote::note_now() const {
   proto::StoredNote note;
   note.set_epoch(epoch_);
+  note.set_node(writer_.node);
+  note.set_host(writer_.host);
   *note.mutable_position() = ship::to_wire(store_.position(reached_()));
   return note;
 }

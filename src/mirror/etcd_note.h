@@ -15,8 +15,13 @@ inline wire::Register<proto::StoredNote> note_key(env::Env env, const std::strin
 
 class EtcdNote {
  public:
+  struct Writer {
+    std::string node;
+    std::string host;
+  };
+
   // `on_change` may not destroy this object.
-  EtcdNote(env::Env env, store::Store& store, std::string shard, std::uint64_t epoch,
+  EtcdNote(env::Env env, store::Store& store, std::string shard, std::uint64_t epoch, Writer writer,
            Callback<> on_change);
 
   Word word() const { return word_; }
@@ -40,6 +45,7 @@ class EtcdNote {
   store::Store& store_;
   std::string shard_;
   std::uint64_t epoch_;
+  Writer writer_;
   Callback<> on_change_;
   wire::Register<proto::StoredNote> key_;
   Word word_ = Word::kSilent;

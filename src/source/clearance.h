@@ -34,6 +34,7 @@ class Clearance {
     std::function<bool()> is_newcomer;
     std::function<bool()> is_site_confirmed;
     std::function<bool()> is_title_confirmed;  // By the operator; see mirror/title.h.
+    mirror::EtcdNote::Writer writer;
   };
   struct Site {
     std::vector<std::string> peers;

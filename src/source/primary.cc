@@ -126,10 +126,15 @@ Clearance::Site Primary::clearance_site() const {
 void Primary::seek_clearance(const Options& options) {
   clearance_ = std::make_unique<Clearance>(
       env_, store_,
-      Clearance::Options{terms_, options.folder, options.owed, options.past,
-                         options.has_run_all_along, options.is_newcomer,
+      Clearance::Options{terms_,
+                         options.folder,
+                         options.owed,
+                         options.past,
+                         options.has_run_all_along,
+                         options.is_newcomer,
                          [this] { return site_->confirmation().may_serve(); },
-                         [this] { return site_->station().has_operators_word(); }},
+                         [this] { return site_->station().has_operators_word(); },
+                         {site_->node().name, site_->host()}},
       clearance_site(),
       Clearance::Events{
           [this] { on_home(); }, [this] { return reached(); }, [this] { serve(); },

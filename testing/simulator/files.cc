@@ -34,10 +34,11 @@ Result<config::Document> Files::read(const std::string& node, const std::string&
 }
 
 std::unique_ptr<node::Host> Files::make_host(const std::string& node, const config::Document& file,
-                                             config::Config& running) {
+                                             config::Config& running,
+                                             const std::string& machine_id) {
   running = file.config;
   group::Seat seat{node, file.config, file,
-                   [this, node](const std::string& text) { return read(node, text); }};
+                   [this, node](const std::string& text) { return read(node, text); }, machine_id};
   return std::make_unique<node::Host>(world_.machine(node).env(), running, std::move(seat),
                                       node::Host::Events{});
 }

@@ -19,7 +19,8 @@ class Files {
   const config::Document& add(config::Config config);
   // Overwrites `running`, which must outlive the host. Does not start it.
   std::unique_ptr<node::Host> make_host(const std::string& node, const config::Document& file,
-                                        config::Config& running);
+                                        config::Config& running,
+                                        const std::string& machine_id = "");
   Status reload(admin::Desk& desk, const config::Document& file, admin::ReloadOptions options);
   // As if a reload of `file` had reached this node alone, and others could not get it from there.
   // `host` is null for one that is not running, whose disk then gets it.

@@ -131,7 +131,7 @@ void Hosts::start(const std::string& name) {
   ++host.starts;
   host.is_stopping = false;
   host.may_fail = has_disk_fault(name);
-  host.process = texts_.make_host(name, file_on(name), host.config);
+  host.process = texts_.make_host(name, file_on(name), host.config, host.machine_id);
   CHECK(host.process->start());
 }
 

@@ -59,6 +59,8 @@ class Hosts {
     hosts_.at(name).is_installed = is_installed;
   }
   void retire(const std::string& name) { hosts_.at(name).is_retired = true; }  // Nor will it again.
+  // From its next start on, it takes its machine for another.
+  void replace_machine(const std::string& name) { hosts_.at(name).machine_id += "new"; }
   bool is_stopping(const std::string& name) const { return hosts_.at(name).is_stopping; }
 
   // These harm a disk, which excuses a copy that is missing from it. The first two kill the node.
@@ -92,6 +94,7 @@ class Hosts {
     config::Config config;
     const config::Document* own_file = nullptr;
     std::unique_ptr<node::Host> process;
+    std::string machine_id;
     bool is_installed = false;
     bool is_retired = false;
     std::uint64_t starts = 0;
