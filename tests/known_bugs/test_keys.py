@@ -6,6 +6,7 @@ import shutil
 import time
 from pathlib import Path
 
+from deployment import Deployment
 from expected import promise, shows
 from harness import BIN, Lab, run, wait_until
 from steps import MIB, comes_true, small_lab
@@ -68,3 +69,16 @@ def test_a_running_node_keeps_its_last_good_certificate_for_etcd(lab: Lab) -> No
     lab.start("west-etcd")
     with promise():
         lab.wait_until_replicated(timeout=30)
+
+
+@shows("K31: any node's key can change every record in its site's etcd.")
+def test_a_nodes_key_cannot_delete_its_sites_records(group: Deployment) -> None:
+    group.init(log_size="1MiB", data_size="1MiB")
+    group.start()
+    node = "west-1" if group.status("west")["leader"] == "west-0" else "west-0"
+    tls = group.dir / "tls"
+    done = run("etcdctl", "del", "", prefix=True, cacert=tls / "ca.crt", cert=tls / f"{node}.crt",
+               key=tls / f"{node}.key", endpoints=f"https://{group.hosts['west'][0]}:7401",
+               dial_timeout="60s", command_timeout="60s", check=False)
+    with promise():
+        assert done.returncode != 0

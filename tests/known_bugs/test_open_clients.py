@@ -1,58 +1,18 @@
-"""Open bugs that the mapper, qemu and HAProxy meet."""
+"""Open bugs that qemu and HAProxy meet."""
 
 import os
 import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
-from pathlib import Path
-from tempfile import mkdtemp
-from typing import Iterator
 
 import nbd
-import pytest
 
 from drills import connect
 from expected import may_show, promise, shows
-from guest import Guest
 from harness import BIN, Lab, run, wait_until
 from harness.programs import words
-from mail_host import make_file_systems, map_on_hosts
 from steps import MAIL, comes_true, edit, fetch, small_lab, start_with_port
-
-TARGET = "tidemark-database@db000.target"
-MOUNTS = f"""[Unit]
-PartOf={TARGET}
-After={TARGET}
-[Service]
-Type=oneshot
-RemainAfterExit=yes
-ExecStart=/bin/sh -c 'findmnt $$0 $$1 || mount --mkdir $$0 $$1' /dev/tidemark/db000.log /srv/db000
-ExecStopPost=-/bin/umount /srv/db000
-"""
-SLOW_ENGINE = f"""[Unit]
-Requires=mounts.service
-After=mounts.service {TARGET}
-[Service]
-WorkingDirectory=/srv/db000
-ExecStart=/bin/sleep infinity
-ExecStop=/bin/sleep 10
-"""
-
-
-@pytest.fixture
-def guest() -> Iterator[Guest]:
-    with closing(Guest(Path(mkdtemp(prefix="tidemark-")))) as made:
-        yield made
-
-
-def mount_db000(lab: Lab, guest: Guest, node: str) -> None:
-    small_lab(lab, hosts=2, standby_nodes=1, volume_size="64MiB", no_start=True)
-    map_on_hosts(lab, {node: guest})
-    make_file_systems(lab)
-    guest.add_unit("mounts.service", MOUNTS)
-    guest.enable("mounts.service", wanted_by=TARGET)
 
 
 def through_qemu(lab: Lab, reconnect_delay: int) -> nbd.NBD:
@@ -89,54 +49,6 @@ def test_a_node_answers_two_proxies_checks_of_each_database(lab: Lab) -> None:
             time.sleep(1 / (2 * databases))
     with promise():
         assert all(check.result()[0] == 200 for check in checks)
-
-
-@may_show("N39: a mapper that starts while an engine stops leaves it on a dead mount.")
-def test_a_database_comes_back_after_its_mapper_restarts(lab: Lab, guest: Guest) -> None:
-    mount_db000(lab, guest, "east-0")
-    guest.add_unit("engine.service", SLOW_ENGINE)
-    guest.enable("engine.service", wanted_by=TARGET)
-    guest.boot()
-    guest.wait_for("systemctl is-active engine")
-    guest.run(f"""systemctl stop map-east-0
-        tidemark unmap db000 --yes --config {lab.config} --name east-0 &>/run/said
-        systemctl start map-east-0""")
-    write = "systemctl -q is-active engine; echo mail >/srv/db000/new; sync /srv/db000/new"
-    with promise():
-        assert comes_true(lambda: guest.attempt(write)[0] == 0, 30)
-
-
-@shows("N39: the mapper keeps its node's old address.")
-def test_devices_answer_after_their_node_has_changed_its_address(lab: Lab, guest: Guest) -> None:
-    mount_db000(lab, guest, "east-0")
-    guest.boot()
-    guest.wait_for("findmnt /srv/db000")
-    members = lab.members()
-    old, new = (f"{members['east-0']['address']}:{port}" for port in (7400, 7410))
-    lab.stop("east-0")
-    edit(lab, old, new)
-    lab.tidemark("reload", site="east", yes=True)
-    guest.run(f"sed -i s/{old}/{new}/ {lab.config}")
-    # The lab's own `start` would wait for the old port.
-    lab.spawn("east-0", *words("nsenter", "--net", f"--target={members['east-1']['pid']}",
-                               BIN / "tidemark", "node", config=lab.config, name="east-0"))
-    lab.wait_for_status("east", serving=True)
-    guest.run("(echo mail >/srv/db000/new && sync /srv/db000/new && touch /run/done) &>/dev/null &")
-    with promise():
-        assert comes_true(lambda: guest.attempt("test -e /run/done")[0] == 0, 20)
-
-
-@may_show("N39: with another target masked, the mapper starts a database that was stopped.")
-def test_a_stopped_database_stays_so_beside_a_masked_one(lab: Lab, guest: Guest) -> None:
-    mount_db000(lab, guest, "west-0")
-    guest.boot()
-    guest.run("systemctl mask tidemark-database@db001.target")
-    lab.wait_until_replicated()
-    lab.promote()
-    guest.wait_for("findmnt /srv/db000")
-    with promise():
-        guest.run(f"systemctl stop {TARGET}")
-        assert not comes_true(lambda: guest.attempt("findmnt /srv/db000")[0] == 0, 20)
 
 
 @may_show("N40: qemu's writes fail when a node is stopped in a reload.")

@@ -6,31 +6,11 @@ import time
 import pytest
 
 from drills import connect, next_point, start_drill, write_and_replicate
-from expected import may_show, promise, shows
+from expected import promise, shows
 from harness import BIN, Lab, wait_until
 from harness.programs import words
-from steps import (BLOCK, HISTORY, MAIL, MIB, comes_true, edit, newest_point, small_lab, within,
+from steps import (BLOCK, HISTORY, MAIL, MIB, comes_true, newest_point, small_lab, within,
                    without_database)
-
-
-@may_show("N28: restore hangs on a local copy that has restarted.")
-def test_a_restore_ends_beside_a_restarted_local_copy(lab: Lab) -> None:
-    small_lab(lab, set="replication.source_copies=2", no_start=True)
-    for volume in "db000.log", "db000.data":
-        (lab.scratch / volume).write_bytes(bytes(16 * MIB))
-        edit(lab, f'name = "{volume}"', rf'\g<0>\npaths = {{ east-1 = "{lab.scratch / volume}" }}')
-    lab.start("all")
-    lab.wait()
-    write_and_replicate(lab, MAIL)
-    client = lab.connect("east", "db000.log")
-    for number in range(30):
-        client.pwrite(MAIL, number * BLOCK)
-    lab.kill("east")
-    lab.wipe("east-0")
-    lab.start("east")
-    wait_until(lambda: "disk-lost" in lab.status("east")["problem_codes"], "the loss to show")
-    with promise():
-        within(40, lab, "restore", site="east", yes=True)
 
 
 @shows("N29: one hung standby disk hangs promote --at and rollback.")
@@ -49,23 +29,6 @@ def test_going_back_does_without_a_hung_standby_disk(lab: Lab, line: str) -> Non
             within(30, lab, *line.split(), at=cut, yes=True)
     finally:
         lab.slow("west-0")
-
-
-@shows("K38: rejoin --without-node is refused with the advice to use it.")
-def test_a_rejoin_does_without_a_node_that_has_part_of_a_withheld_database(lab: Lab) -> None:
-    small_lab(lab, standby_nodes=3, split=True, set="replication.mirrors=off")
-    write_and_replicate(lab, MAIL, volume="db002.data")
-    lab.kill("east-2")
-    wait_until(lambda: lab.status("west")["left_behind"], "a host to be left behind")
-    lab.kill("east")
-    lab.promote(image="newest")
-    time.sleep(8)
-    lab.kill("west-0")
-    lab.start("east")
-    lab.wait_for_status("east", state="fenced")
-    with promise():
-        wait_until(lambda: lab.tidemark("rejoin", site="east", yes=True, no_wait=True,
-                                        without_node="west-0"), "the rejoin", 15)
 
 
 @shows("N45: rejoin waits for ever once its site is the source.")

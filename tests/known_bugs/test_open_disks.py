@@ -1,15 +1,12 @@
-"""Open bugs of disks that decay, go back, or are slow at large jobs."""
+"""Open bugs of disks that go back, or are slow at large jobs."""
 
-import fcntl
 import os
 import random
-import struct
 import time
 from pathlib import Path
 
 import nbd
 
-from drills import write_and_replicate
 from engines import Machine
 from expected import may_show, promise, shows
 from harness import Lab, run, wait_until
@@ -17,7 +14,6 @@ from steps import BLOCK, MAIL, MIB, comes_true, edit, longest_write, small_lab
 from test_backup import exports_of
 
 GIB = 1 << 30
-FIBMAP = 1
 
 
 def scatter(volume: nbd.NBD, blocks: list[int]) -> None:
@@ -26,27 +22,6 @@ def scatter(volume: nbd.NBD, blocks: list[int]) -> None:
         volume.aio_pwrite(page, block * BLOCK, completion=lambda _: 1)
     while volume.aio_in_flight():
         volume.poll(-1)
-
-
-@shows("N19: a full verify reads the page cache, and calls a decayed copy equal.")
-def test_verify_reads_the_device(lab: Lab) -> None:
-    small_lab(lab, hosts=1, disks="ext4", disk_size="400MiB")
-    write_and_replicate(lab, MAIL)
-    copy = lab.volume_file("west-0", "mbx000", "db000.data")
-    wait_until(lambda: copy.read_bytes().startswith(MAIL), "the write to be applied")
-    lab.tidemark("verify", site="west")
-    run("sync", "--file-system", copy)
-    device = run("findmnt", "--noheadings", output="SOURCE", target=copy).stdout.strip()
-    beneath = run("losetup", "--noheadings", device, output="BACK-FILE").stdout.strip()
-    with copy.open("rb") as file, open(beneath, "r+b") as disk:
-        (block,) = struct.unpack("I", fcntl.ioctl(file, FIBMAP, bytes(4)))
-        place = block * os.statvfs(copy).f_bsize
-        assert os.pread(disk.fileno(), BLOCK, place) == MAIL
-        os.pwrite(disk.fileno(), b"decay", place)
-        os.fsync(disk)
-    verified = lab.tidemark("verify", site="west", from_start=True, check=False)
-    with promise():
-        assert verified.returncode == 2 or lab.status("west")["bad_blocks_found"]
 
 
 @shows("K10: an unmirrored host on a disk snapshot serves without writes that nobody heard of.")

@@ -3,8 +3,9 @@
 import os
 import time
 
+from deployment import Deployment
 from expected import promise, shows
-from harness import Lab
+from harness import BIN, Lab, run
 from steps import MIB, small_lab
 
 
@@ -32,3 +33,15 @@ def test_an_empty_etcd_keeps_the_limit(lab: Lab) -> None:
     lab.wait_until_replicated()
     with promise():
         assert 16 * MIB / (time.monotonic() - began) < 750e3
+
+
+@shows("N50: a renewed bundle keeps another etcd member's old address, so its own cannot join.")
+def test_a_renewed_bundle_has_each_etcd_members_address(group: Deployment) -> None:
+    group.init()
+    old, config = group.hosts["west"][1], group.dir / "cluster.toml"
+    new = old.rpartition(".")[0] + ".41"
+    config.write_text(config.read_text().replace(old, new))
+    run(BIN / "tidemark", "certs", "renew", dir=group.dir)
+    settings = (group.dir / "hosts" / group.hosts["west"][2] / "etcd.env").read_text()
+    with promise():
+        assert new in settings

@@ -141,3 +141,21 @@ def test_a_large_config_is_applied_or_refused_by_a_dry_run(lab: Lab) -> None:
     if lab.tidemark("reload", site="east", dry_run=True, check=False).returncode != 1:
         with promise():
             lab.tidemark("reload", site="east")
+
+
+@shows("K27: two loop devices on one file are taken for two volumes.")
+def test_two_loop_devices_on_one_file_are_refused(lab: Lab) -> None:
+    small_lab(lab, hosts=1)
+    image = lab.scratch / "box.img"
+    image.write_bytes(bytes(2 * MIB))
+    loops = [run("losetup", "--find", "--show", image).stdout.strip() for _ in range(2)]
+    try:
+        with lab.config.open("a") as config:
+            for name, loop in zip(("one", "two"), loops):
+                config.write(BOX.format("mbx000").replace("box", name)
+                             + f'paths = {{ east-0 = "{loop}" }}\n')
+        reloaded = lab.tidemark("reload", site="east", check=False)
+    finally:
+        run("losetup", "--detach", *loops)
+    with promise():
+        assert "nothing was changed" in reloaded.stderr

@@ -1,7 +1,14 @@
 """Open bugs that give a wrong answer, on real processes."""
 
+import os
+import signal
+import socket
+
+from drills import connect
 from expected import promise, shows
-from harness import Lab
+from harness import Lab, run, wait_until
+from mail_host import PROXY
+from steps import BLOCK, MAIL, comes_true, small_lab
 from test_mark_keys import public_cell
 
 
@@ -15,3 +22,23 @@ def test_a_group_that_had_no_secret_takes_any_write(lab: Lab) -> None:
     with promise():
         volume.pwrite(crafted, 0)
         assert volume.pread(len(crafted), 0) == crafted
+
+
+@shows("K26: at the Unix socket, a dead client's delayed write lands over its successor's.")
+def test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one(lab: Lab) -> None:
+    small_lab(lab, hosts=1)
+    export, path = lab.exports("east")["db000.data"].split("?socket=")
+    relay = lab.scratch / "relay"
+    proxy = lab.spawn("proxy", "systemd-socket-activate", f"--listen={relay}", PROXY, path)
+    wait_until(lambda: run("nbdinfo", "--size", f"{export}?socket={relay}"), "the proxy")
+    dead = connect(f"{export}?socket={relay}")
+    proxy.send_signal(signal.SIGSTOP)
+    os.waitpid(proxy.pid, os.WUNTRACED)
+    dead.aio_pwrite(b"stale".ljust(BLOCK), 0)
+    with socket.socket(fileno=os.dup(dead.aio_get_fd())) as connection:
+        connection.shutdown(socket.SHUT_RDWR)
+    successor = lab.connect("east", "db000.data")
+    successor.pwrite(MAIL, 0)
+    proxy.send_signal(signal.SIGCONT)
+    with promise():
+        assert not comes_true(lambda: successor.pread(BLOCK, 0) != MAIL, 10)

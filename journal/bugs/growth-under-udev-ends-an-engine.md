@@ -1,0 +1,13 @@
+# With the mapper and udev, a growth ends an engine's TCP connection (N85)
+
+**Found by** the tester of clients, on dd823161.
+
+**How it showed.** An engine used a volume over TCP while its host ran the mapper and udev. After a growth, its next write to block 0 ended its
+connection. Without udev it did not.
+
+**Cause.** Inferred: the mapper resizes the device, and udev probes it. That is [a reader under the plain
+name](w20-dead-clients-write.md#through-a-proxy-l16).
+
+**Fix.** None yet. It is [open](open.md).
+
+**Test.** None of this route, as the guest has no udev. `test_a_reader_leaves_the_engine_connected` shows what a reader does.

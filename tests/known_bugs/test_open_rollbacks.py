@@ -1,0 +1,47 @@
+"""Open bugs of rollbacks."""
+
+from drills import write_and_replicate
+from expected import may_show, promise, shows
+from harness import Lab, wait_until
+from steps import BLOCK, MAIL, begin_slow_rollback, comes_true, small_lab, takes_writes
+
+
+@may_show("N31: a refused rollback leaves a volume dead.")
+def test_a_refused_rollback_leaves_the_volume_usable(lab: Lab) -> None:
+    small_lab(lab, hosts=2, volume_size="256MiB", journal_size="16MiB")
+    begin_slow_rollback(lab, 200).kill()
+    lab.tidemark("limit", "4MB/s", site="west")  # So that the rejoin's copy takes a while.
+    lab.promote()
+    lab.tidemark("rollback", "db000", site="west", to="good", yes=True)
+    lab.tidemark("attach", "db000", site="west", yes=True)
+    wait_until(lambda: lab.tidemark("rejoin", site="east", yes=True), "the rejoin")
+    wait_until(lambda: takes_writes(lab, "west"), "the database to serve")
+    lab.tidemark("rollback", "db000", site="west", to="good", yes=True, check=False)
+    lab.tidemark("limit", "none", site="west")
+    with promise():
+        assert comes_true(lambda: takes_writes(lab, "west"), 15)
+
+
+@shows("N83: a promoted site cannot roll back to its own snapshot until the rejoin.")
+def test_a_promoted_site_rolls_back_to_its_own_snapshot(lab: Lab) -> None:
+    small_lab(lab, hosts=1)
+    write_and_replicate(lab, MAIL)
+    lab.tidemark("snapshot", "create", "good", site="west")
+    write_and_replicate(lab, b"damage")
+    lab.promote()
+    with promise():
+        lab.tidemark("rollback", "db000", site="west", to="good", yes=True)
+    assert lab.connect("west", "db000.data").pread(BLOCK, 0) == MAIL
+
+
+@shows("K17: a rollback keeps another database's write that depended on one that it undoes.")
+def test_a_rollback_keeps_the_order_across_databases(lab: Lab) -> None:
+    small_lab(lab, hosts=2)
+    lab.tidemark("snapshot", "create", "good", site="west")
+    volumes = "db000.data", "db001.data"
+    for volume in volumes:
+        write_and_replicate(lab, MAIL, volume=volume)
+    lab.tidemark("rollback", "db000", site="east", to="good", yes=True)
+    first, second = (lab.connect("east", volume).pread(BLOCK, 0) == MAIL for volume in volumes)
+    with promise():
+        assert first or not second
