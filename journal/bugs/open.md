@@ -8,16 +8,12 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N5 | After `restore` onto a new machine, the hung or cut-off old one answers stale reads. Unmirrored, it answers writes, which are lost. | None |
-| N6 | A removed host that boots again serves its old database beside the new owner. Its writes are lost. | None |
 | N13 | Removing a database ends its snapshots, though the plan says that nothing is deleted. | None |
-| N46 | With any snapshot in place, one database's flood takes every database's points. | None |
 | N71 | After `trust-volume`, the local copy keeps the old content and counts as current, so a move serves a mix. | `test_a_trusted_volume_reads_the_same_after_a_move` |
 | K16 | [A shard's folder from another group](w05-foreign-folder.md) is promoted, and the only good copy is overwritten. | None |
 | K9 | Damage to both copies of the journal's last sync drops an answered write in silence. | None |
-| K11 | An old owner whose [clocks were frozen](../lease.md), and that wakes cut off, answers stale reads for up to 3 s. | `AnOldOwnerWhoseClocksWereFrozenAnswersNothing` |
-| N18 | An old export name opens on other data: after the first promotion, and after a switchover there and back. | None |
 | K3 | A node that cannot read its stored config for 2 s starts on an older one. | `AConfigThatStaysUnreadableIsNotReplacedByAnOlderOne` |
+| N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. | None |
 | K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. | None |
 | K5 | If etcd [forgets a handover](o07-forgotten-handover.md), and the heir is then confirmed or loses its disk, the old owner's later writes are set aside. While the heir is away the shard waits, and only the log says why. | None |
 | N4 | [An inner page of checksums](checkpoint-gives-up-a-checksum-page.md) with several wrong bits, or unreadable for a minute, is still lost. So are the writes below it that a backlog holds by reference. | None |
@@ -44,7 +40,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K12 | By reading, a `switchover --cancel` that [stalls](w06-stalled-switchover.md) can let writes go on in a later switchover, which loses them and says so only afterwards. | None |
 | N62 | By reading, `attach`, `detach`, `quiesce` and `freeze` name no epoch, so a stalled `attach` can serve content that nobody saw. | None |
 | N63 | By reading: a rollback can name the wrong undo snapshot; a point can pass for whole though it lacks a removed volume, or held a withheld mix; a carry-back can follow a null pointer after SIGTERM. | None |
-| N64 | After a new certificate authority, an old site is not fenced, though it took no write. By reading, a reload to `source_copies = 1` ends the lease at once, and a salvage does not know an heir that was confirmed with the link down. | None |
+| N64 | After a new certificate authority, an old site is not fenced, though it took no write. By reading, a salvage does not know an heir that was confirmed with the link down. | None |
 | K20 | In the simulator, a cut passes a host's answered writes on [a stale seal](r04b-seal-broken-unseen.md), after etcd went back and the operator ran `confirm`. | None |
 | K21 | In the simulator, [a lone host that was frozen](r04c-frozen-lone-host.md) understates the lag. | None |
 | K23 | By reading, a repair by `verify` changes existing snapshots, and [a backup](../changed-blocks.md) may get that block a night late. A drill at a past time shows a volume at its present size. | None |
@@ -86,7 +82,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N78 | `move`, `switchover` and `rollback` [stop databases, and then wait](commands-stop-mail-without-etcd.md) for a source's etcd that takes no writes. | `test_a_command_that_etcd_blocks_stops_no_database` |
 | N30 | From about 400 checks a node, HAProxy swamps its HTTP port, so no mail follows a promotion. | `test_a_node_answers_two_proxies_checks_of_each_database` |
 | N31 | A rollback that is refused during a first copy leaves the volume dead, and `status` says that it serves. | `test_a_refused_rollback_leaves_the_volume_usable` |
-| N33 | Copying a snapshot with qemu-img at a serving site stops the shard's writes for up to 28 s. | `test_copying_a_snapshot_stops_no_write` |
 | N34 | A trim on a device that cannot zero stops the shard's writes for 23 s. | `test_a_trim_of_a_plain_device_stops_no_other_volume` |
 | N36 | With a journal that shares its blocks, as after `cp -a` on XFS, a full disk fails writes and bars a promotion. | `test_a_journal_that_was_copied_fails_no_write_on_a_full_disk` |
 | N59 | A source node cannot start on a full XFS. | `test_a_source_node_starts_on_a_full_xfs` |
@@ -112,7 +107,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N29 | One hung standby disk hangs `promote --at` and `rollback`, though the other copy is sound. | `test_going_back_does_without_a_hung_standby_disk` |
 | K49 | While a host is left behind, [a trim larger than the standby's free space](r04k-whole-image-on-a-full-disk.md) leaves the whole image unpromotable. | `test_a_trim_larger_than_the_free_space_leaves_the_whole_image_promotable` |
 | N79 | After `promote --at`, [one bad block](one-bad-block-ends-the-salvage.md) makes `salvage` export nothing of its shard. | `test_one_bad_block_costs_a_salvage_only_that_block` |
 | N41 | A backup hangs when its standby host goes silent, and bars all later ones. A chain of 115 cannot be opened. | `test_a_backup_ends_when_its_standby_host_crashes`, `test_a_long_chain_of_backups_can_be_extended` |
@@ -121,6 +115,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N90 | One full or hung standby disk makes [a good backup exit 1](sick-copy-fails-a-good-backup.md). | `test_a_backup_that_is_whole_exits_with_0` |
 | N83 | [A promoted site cannot roll back](promoted-site-cannot-roll-back.md) a served database until the rejoin. | `test_a_promoted_site_rolls_back_to_its_own_snapshot` |
 | N45 | `rejoin` waits for ever once its site is the source. By reading, one starting shard silences its node's orders. | `test_a_rejoin_ends_when_its_site_is_promoted` |
+| N29 | A drill and `snapshot exports` prefer a shard's home even if [its disk hangs](hung-standby-disk-hangs-going-back.md). | None |
 | N32 | A lossy `restore` is [refused during a rollback](rollback-meets-restore-and-reload.md) on a shard that it must take back too. | None |
 | K40 | By reading, a history that is destroyed after [its pledge](refused-promotion-stops-the-history.md) to `promote --at` stops the shard for good. A failed promotion does not give its pledge back. | None |
 | K41 | By reading, `promote` can choose [a copy whose device hangs](promote-picks-hung-volumes.md) while nothing is to be written to it. | None |
@@ -151,7 +146,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | N48 | A reload without `--yes` gives up every local copy, if its file lacks `source_copies`. | `test_giving_up_the_local_copies_needs_yes` |
 | N43 | The manual's change of path is not taken for an adopted volume. | `test_an_adopted_volume_takes_a_new_path` |
-| N47 | Removing any database bars every earlier snapshot from drills. | `test_a_drill_shows_a_snapshot_from_before_a_removal` |
 | N69 | On a slow standby disk, a drill of a kept point exits 0, and then fails a read and refuses clients. It showed in 6 of 27 runs, and was not traced. | None |
 | N88 | The mapper [deletes the links](mapper-deletes-lvm-links.md) of an LVM volume group named `tidemark`. | `test_the_mapper_spares_a_link_to_another_kind_of_device` |
 | N50 | After one etcd host has changed its address, the runbook cannot replace another: `certs renew` leaves `etcd.env` as it was. | `test_a_renewed_bundle_has_each_etcd_members_address` |

@@ -1,7 +1,6 @@
 """Steps that several tests of open bugs share."""
 
 import http.client
-import json
 import os
 import re
 import subprocess
@@ -14,7 +13,7 @@ import nbd
 from deployment import Deployment
 from drills import write_and_replicate
 from harness import BIN, Lab, run, wait_until
-from harness.programs import Finished, words
+from harness.programs import words
 
 BLOCK, MIB = 4096, 1 << 20
 MAIL = b"mail".ljust(BLOCK)
@@ -60,12 +59,6 @@ def fetch(host: str, path: str, port: int = HTTP_PORT) -> tuple[int, str]:
         return 0, str(error)
 
 
-def within(seconds: int, lab: Lab, *arguments: object, **options: object) -> Finished:
-    """A command that must succeed in that time."""
-    return run("timeout", "--signal=KILL", seconds, BIN / "tidemark", *arguments, check=True,
-               config=lab.config, **options)
-
-
 def comes_true(condition: Callable[[], object], seconds: float) -> bool:
     end = time.monotonic() + seconds
     while time.monotonic() < end:
@@ -78,11 +71,6 @@ def comes_true(condition: Callable[[], object], seconds: float) -> bool:
 def is_served_by(lab: Lab, node: str) -> bool:
     shard = lab.status(node.split("-")[0])["shards"]["mbx000"]
     return bool(shard["node"] == node and shard["serving"])
-
-
-def newest_point(lab: Lab) -> int:
-    said = lab.tidemark("drill", "status", site="west", json=True)
-    return int(json.loads(said.stdout)["points"][-1]["cut"])
 
 
 def longest_write(volume: nbd.NBD, data: bytes, goes_on: Callable[[], bool]) -> float:

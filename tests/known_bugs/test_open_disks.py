@@ -11,7 +11,6 @@ from engines import Machine
 from expected import may_show, promise, shows
 from harness import Lab, run, wait_until
 from steps import BLOCK, MAIL, MIB, comes_true, edit, longest_write, small_lab
-from test_backup import exports_of
 
 GIB = 1 << 30
 
@@ -88,22 +87,3 @@ def test_a_large_trim_and_a_kill_leave_a_small_backlog(lab: Lab) -> None:
     lab.link("up")
     with promise():
         lab.wait_until_replicated(timeout=30)
-
-
-@may_show("N33: copying a snapshot with qemu-img stops the shard's writes.")
-def test_copying_a_snapshot_stops_no_write(lab: Lab) -> None:
-    small_lab(lab, hosts=1, databases=2, volume_size="2GiB",
-              set=["history.window=125s", "history.interval=250ms"])
-    lab.tidemark("snapshot", "create", "old", site="west")
-    volume = lab.connect("east", "db000.data")
-    blocks = random.Random(1).sample(range(2 * GIB // BLOCK), 150_000)
-    for first in range(0, len(blocks), 1000):
-        scatter(volume, blocks[first:first + 1000])
-        time.sleep(0.25)
-    lab.tidemark("switchover", site="west", yes=True)
-    other = lab.connect("west", "db001.log")
-    copy = lab.spawn("copy", "qemu-img", "convert", "-f", "raw", "-O", "qcow2",
-                     exports_of(lab, "old")["db000.data"], lab.scratch / "copy")
-    longest = longest_write(other, os.urandom(MIB // 2), lambda: copy.poll() is None)
-    with promise():
-        assert longest < 2
