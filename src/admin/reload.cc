@@ -7,6 +7,7 @@
 #include "admin/consent.h"
 #include "admin/orders.h"
 #include "admin/reload_turns.h"
+#include "admin/snapshot_losses.h"
 #include "group/lines.h"
 #include "wire/etcd_stall.h"
 #include "wire/members.h"
@@ -198,7 +199,18 @@ class Reload {
         removals_.insert("take the shards that this config lacks out of the cuts");
       }
     }
+    note_snapshots();
     return check_copies();
+  }
+
+  void note_snapshots() {
+    std::set<std::string> moved;
+    for (const auto& [node, reply] : rehearsed_) {
+      for (const auto& copy : reply.changes().moved_copies()) moved.insert(copy.shard());
+    }
+    for (const auto& [site, answers] : before_) {
+      removals_.merge(snapshots_ended_by(config_, site, answers, removed_.volumes, moved));
+    }
   }
 
   // Adding or removing a standby node moves second copies, which then start empty.
@@ -232,6 +244,7 @@ class Reload {
     for (const std::string& line : removals_) desk_.say("Will " + line + ".");
     if (!removed_.volumes.empty() || !removed_.shards.empty()) {
       desk_.say("What is removed is no longer served or protected. No volume's file is deleted.");
+      desk_.say("But no snapshot or point of the history can bring it back.");
     }
     if (changes_.empty() && removals_.empty()) desk_.say("The file changes nothing.");
     ReloadPlan plan{changes_, removals_};

@@ -220,6 +220,37 @@ TEST_F(Snapshots, ACopyThatWasAwayBringsNoDeletedOneBack) {
   EXPECT_THAT(log_files(rig, "west-0"), IsEmpty());
 }
 
+TEST_F(Snapshots, AReloadNamesThoseThatItWouldEnd) {
+  auto removals_of = [&](config::Config file) {
+    rig.hosts().edit(std::move(file));
+    admin::Desk desk = rig.desk();
+    std::optional<admin::ReloadPlan> plan;
+    EXPECT_OK(rig.hosts().reload(desk, {.is_dry_run = true, .plan = &plan}));
+    return plan.value_or(admin::ReloadPlan{}).removals;
+  };
+  ASSERT_OK(rig.create({"farewell", {"s1", "s2"}}));
+  ASSERT_OK(rig.create({"other", {"s0"}}));
+  ASSERT_OK(rig.catch_up());
+  for (const char* part : {"s1", "s2"}) rig.traffic().client("east", part).stay_away();
+  rig.run_for(1s);
+  config::Config one_copy = rig.config();
+  one_copy.standby_copies = 1;
+  config::Config less = rig.config();
+  less.shards.at("s1").volumes.pop_back();
+  less.shards.erase("s2");
+  const auto removals = removals_of(less);
+  EXPECT_THAT(removals, Contains(HasSubstr("farewell of site west has of s1.data, shard s2")));
+  EXPECT_THAT(removals, Not(Contains(HasSubstr("snapshot other"))));
+
+  EXPECT_THAT(removals_of(one_copy), Not(Contains(HasSubstr("snapshot"))));
+  ASSERT_OK(rig.machine("west-0").disk().remove(simulator::folder_of("s0") + "/snapshots"));
+  rig.machine("west-0").disk().faults().capacity =
+      rig.machine("west-0").disk().bytes_used() + 3 * kMiB;
+  rig.hosts().start("west-0");
+  rig.run_for(5s);
+  EXPECT_THAT(removals_of(one_copy), Contains(HasSubstr("snapshot other of site west has of s0")));
+}
+
 TEST_F(Snapshots, EndsByItsTimeButNotByAClockThatJumps) {
   ASSERT_OK(rig.create({.name = "brief", .keep = 5s}));
   ASSERT_OK(rig.create({.name = "month", .keep = 720h}));
