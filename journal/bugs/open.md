@@ -13,8 +13,8 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K16 | [A shard's folder from another group](w05-foreign-folder.md) is promoted, and the only good copy is overwritten. | None |
 | K9 | Damage to both copies of the journal's last sync drops an answered write in silence. | None |
 | K3 | A node that cannot read its stored config for 2 s starts on an older one. | `AConfigThatStaysUnreadableIsNotReplacedByAnOlderOne` |
-| N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. | None |
-| K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. | None |
+| N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. | `test_a_removed_host_that_is_cut_off_takes_no_write` |
+| K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. | `test_a_promotion_is_not_repeated_on_a_backup_of_etcd` |
 | K5 | If etcd [forgets a handover](o07-forgotten-handover.md), and the heir is then confirmed or loses its disk, the old owner's later writes are set aside. While the heir is away the shard waits, and only the log says why. | None |
 | N4 | [An inner page of checksums](checkpoint-gives-up-a-checksum-page.md) with several wrong bits, or unreadable for a minute, is still lost. So are the writes below it that a backlog holds by reference. | None |
 | N10 | By reading, if a rollback [dies between two hosts](second-rollback-takes-no-undo.md) of one database, one volume serves. The next run takes its new writes back, and no undo snapshot has them. | None |
@@ -153,7 +153,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N51 | An empty etcd silently lifts `tidemark limit`. | `test_an_empty_etcd_keeps_the_limit` |
 | N52 | A config between 1.5 and 4 MiB can never be applied. | `test_a_large_config_is_applied_or_refused_by_a_dry_run` |
 | N70 | Freeing the space that `status` asks for is not enough, and it asks again. | `test_the_space_that_status_asks_for_is_enough` |
-| N44 | After a large trim and a kill, a few MB stall the recovery point. | `test_a_large_trim_and_a_kill_leave_a_small_backlog`, which depends on timing and was not yet seen to fail |
+| N44 | After a large trim and a kill, a few MB stall the recovery point. | `test_a_large_trim_and_a_kill_leave_a_small_backlog` |
 | N49 | On a full disk, a source copies its whole journal into memory. | `test_a_full_disk_does_not_put_the_journal_in_memory` |
 | N86 | After a growth or a trim, [an incremental backup](incremental-backup-reads-holes.md) reads all the empty space. | `test_an_incremental_backup_is_no_slower_than_a_full_one` |
 | K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |

@@ -38,6 +38,10 @@ def without_database(lab: Lab, database: str) -> None:
     edit(lab, rf'\[\[shards\.\w+\.volumes\]\]\nname = "{database}\.\w+"\nsize = "\w+"\n', "")
 
 
+def remove_table(lab: Lab, name: str) -> None:
+    edit(lab, rf"\[{name}\]\n(\w.*\n)*", "")
+
+
 def start_with_port(lab: Lab, key: str = "http_address", port: int = HTTP_PORT) -> dict[str, str]:
     """Gives each node that port, starts the lab, and returns the nodes' addresses."""
     hosts = {name: one["address"] for name, one in lab.members().items() if "etcd" not in name}

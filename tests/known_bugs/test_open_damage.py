@@ -32,16 +32,17 @@ def test_one_bad_block_costs_a_salvage_only_that_block(lab: Lab) -> None:
 @may_show("K24: rot in a local copy outlasts verify.")
 def test_verify_finds_rot_in_a_local_copy(lab: Lab) -> None:
     small_lab(lab, journal_size="1MiB", set="replication.source_copies=2")
-    write_and_replicate(lab, MAIL)
+    write_and_replicate(lab, 16 * MAIL)
     copy = lab.volume_file("east-1", "mbx000", "db000.data")
-    wait_until(lambda: copy.read_bytes().startswith(MAIL), "the local copy to have the write")
+    wait_until(lambda: copy.read_bytes().startswith(16 * MAIL), "the local copy to have it")
     wait_until(lambda: lab.status("east")["scrub_age_seconds"] is not None, "a scrub", 120)
     time.sleep(15)  # For the local copy's first scrub, of which status says nothing.
     with copy.open("r+b") as file:
+        file.seek(7 * BLOCK)  # Not the block that the store watches.
         file.write(b"rot!")
     verified = lab.tidemark("verify", site="west", from_start=True, check=False)
     with promise():
-        assert verified.returncode == 2 or comes_true(lambda: copy.read_bytes()[:BLOCK] == MAIL, 3)
+        assert verified.returncode == 2 or comes_true(lambda: b"rot!" not in copy.read_bytes(), 3)
 
 
 @may_show("K25: a cut can tear a write of over a quarter of the journal.")

@@ -15,12 +15,16 @@ from steps import BLOCK, MAIL, MIB, comes_true, edit, longest_write, small_lab
 GIB = 1 << 30
 
 
-def scatter(volume: nbd.NBD, blocks: list[int]) -> None:
-    page = nbd.Buffer.from_bytearray(bytearray(os.urandom(BLOCK)))
-    for block in blocks:
-        volume.aio_pwrite(page, block * BLOCK, completion=lambda _: 1)
-    while volume.aio_in_flight():
+def drain(volume: nbd.NBD, most: int = 0) -> None:
+    while volume.aio_in_flight() > most:
         volume.poll(-1)
+
+
+def scatter(volume: nbd.NBD, blocks: list[int]) -> None:
+    for block in blocks:
+        volume.aio_pwrite(os.urandom(BLOCK), block * BLOCK, completion=lambda _: 1)
+        drain(volume, 32)
+    drain(volume)
 
 
 @shows("K10: an unmirrored host on a disk snapshot serves without writes that nobody heard of.")
@@ -73,13 +77,14 @@ def test_a_trim_of_a_plain_device_stops_no_other_volume(lab: Lab) -> None:
 
 @may_show("N44: after a large trim and a kill, a few MB stall the recovery point.")
 def test_a_large_trim_and_a_kill_leave_a_small_backlog(lab: Lab) -> None:
-    small_lab(lab, volume_size="15TiB", journal_size="64MiB", set="storage.spool_size=1MiB")
+    small_lab(lab, volume_size="15TiB", journal_size=None, set="storage.spool_size=1MiB")
     volume, choose = lab.connect("east", "db000.data"), random.Random(1)
     lab.link("down")
     scatter(volume, choose.sample(range(volume.get_size() // BLOCK), 1000))
     time.sleep(6)
     for offset in range(0, volume.get_size(), GIB):
         volume.aio_trim(GIB, offset, completion=lambda _: 1)
+        drain(volume, 64)
     scatter(volume, choose.sample(range(volume.get_size() // BLOCK), 1000))
     time.sleep(1.5)
     lab.kill("east-0")

@@ -6,7 +6,8 @@ import time
 from drills import write_and_replicate
 from expected import may_show, promise, shows
 from harness import Lab, run, wait_until
-from steps import LOCAL_COPIES, MAIL, MIB, edit, is_served_by, small_lab, without_database
+from steps import (LOCAL_COPIES, MAIL, MIB, edit, is_served_by, remove_table, small_lab,
+                   without_database)
 
 BOX = '\n[[shards.{}.volumes]]\nname = "box"\nsize = "2MiB"\n'
 
@@ -15,10 +16,6 @@ def add_shard(lab: Lab, name: str) -> None:
     with lab.config.open("a") as config:
         config.write(f'\n[shards.{name}]\nhome = {{ east = "east-0", west = "west-1" }}\n'
                      + BOX.format(name))
-
-
-def remove_table(lab: Lab, name: str) -> None:
-    edit(lab, rf"\[{name}\]\n(\w.*\n)*", "")
 
 
 def await_export(lab: Lab, volume: str, seconds: int) -> None:
