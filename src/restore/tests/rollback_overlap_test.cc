@@ -122,12 +122,16 @@ TEST(RollbackOverlap, AnotherHostIsRestoredBesideIt) {
     Damaged rig(5, 4 * kMiB);
     ASSERT_OK(rig.prepare());
     std::unique_ptr<simulator::Errand> errand;
+    Contents wanted = rig.good;
     if (is_running) {
       for (std::uint64_t at = 0; at < 4 * kMiB; at += 256 * kKiB) {
         ASSERT_OK(rig.write("s2.data", at, 128 * kKiB));
       }
+      // Unlike "good", which is mostly holes, the undo has data that takes time to send.
+      wanted = rig.read("east").value();
+      ASSERT_OK(rig.run("good"));
       rig.rate = 64 * kKiB;
-      errand = rig.begin_for(10min);
+      errand = rig.begin_for(10min, rig.last_plan.undo.at("split"));
       ASSERT_OK(rig.await("its pull", [&] { return rig.meter.running > 0; }));
     } else {
       ASSERT_OK(rig.leave_half_done());
@@ -142,7 +146,7 @@ TEST(RollbackOverlap, AnotherHostIsRestoredBesideIt) {
     } else {
       ASSERT_OK(rig.run("good"));
     }
-    EXPECT_TRUE(rig.read("east") == rig.good);
+    EXPECT_TRUE(rig.read("east") == wanted);
   }
 }
 
@@ -174,6 +178,31 @@ TEST(RollbackOverlap, AVolumeThatIsNewerThanTheSnapshotGoesBackToBlank) {
   EXPECT_TRUE(rig.Rig::read("s2.index") == index);
 }
 
+TEST(RollbackOverlap, ARefusalLeavesAVolumeInItsFirstCopyWorking) {
+  Damaged rig(8);
+  ASSERT_OK(rig.prepare());
+  const simulator::Part added{"s2.index", "s2", {{"s2.index", 8 * kMiB, "split"}}};
+  rig.cluster().prefill("east-2", added, simulator::fresh_bytes(rig.random(), 8 * kMiB));
+  rig.cluster().network().between_sites().bytes_per_second = kMiB;
+  ASSERT_OK(add_index(rig, "s2", 8 * kMiB));
+  auto is_protected = [&] {
+    return rig.cluster().desk().look("east").coverage.unprotected_volumes.empty();
+  };
+  ASSERT_FALSE(is_protected());
+  {
+    SourceLine line(rig.cluster().console("east").env(), "s2", "east-2");
+    proto::Request request;
+    request.mutable_halt()->set_epoch(1);
+    const auto told = rig.cluster().desk().await<Result<proto::Reply>>(
+        [&](const auto& done) { line.ask({}, {}, done); });
+    *request.mutable_halt()->mutable_volumes() = told.value().standing().layout().volumes();
+    ASSERT_OK(rig.order(line, request));
+  }
+  rig.run_for(100ms);
+  ASSERT_OK(rig.write("s2.index", 0, 4 * kKiB));
+  EXPECT_OK(rig.await("its first copy", is_protected));
+}
+
 // an-attach-has-a-position
 TEST(RollbackOverlap, AnAttachDoesNotOvertakeTheRepairOfAWithheldDatabase) {
   Damaged rig(9);
@@ -184,7 +213,15 @@ TEST(RollbackOverlap, AnAttachDoesNotOvertakeTheRepairOfAWithheldDatabase) {
   simulator::Console& console = rig.cluster().console("east");
   console.begin_rejoin();
   rig.run_for(10s);
-  rig.cluster().network().between_sites().bytes_per_second = 20 * kKiB;
+  // After the plan, whose questions would wait behind the backlog until that had crossed.
+  rig.stop_engines = [&] {
+    rig.cluster().network().between_sites().bytes_per_second = 20 * kKiB;
+    Bytes backlog(256 * kKiB, '\0');
+    std::ranges::generate(backlog, [&] { return static_cast<char>(rig.random().next()); });
+    const auto other = rig.hosts().node(desk.look("west").node_of_shard.at("s1"))->open("s1.data");
+    return desk.await<Status>(
+        [&](const auto& done) { other.value()->write(0, backlog, false, done); });
+  };
   ASSERT_OK(rig.run("good"));
   ASSERT_OK(rig.attach());
   rig.run_for(3s);
