@@ -13,6 +13,8 @@ says so, and needs `--yes`.
 **Rejected.** A refusal at the reload: a node that was away takes the config later, and cannot refuse. Keeping the device under its old label: the kernel cannot
 change a label, so the engine would run under a target that no command stops.
 
+**The first version** did not start a target that was running already, so nothing mounted its new volume. The tester of this fix found that.
+
 **Cost.** Such a reload needs `--yes`, also where nothing is mapped. Until its device has gone, `unmap` knows the volume by its old database.
 
-**Tests.** `Mapping.AVolumeThatChangesItsDatabaseKeepsItsDeviceUntilNobodyUsesIt` and the two after it.
+**Tests.** `Mapping.AVolumeThatChangesItsDatabaseKeepsItsDeviceUntilNobodyUsesIt` and the three after it.

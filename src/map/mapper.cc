@@ -61,6 +61,8 @@ Status Mapper::follow(const proto::Report& report) {
   OwedStarts owed;
   for (const auto& [target, database] : databases) {
     owed[target] = owed_.contains(target) ? owed_.at(target) : database.devices.empty();
+    // Units that need the new device start only if their target is started again.
+    if (database.awaits_a_device && !owed[target]) owed[target] = !targets_.is_down(target);
   }
   // Devices must be reconnected even if this cannot be stored.
   Status outcome = note(owed);

@@ -202,6 +202,16 @@ TEST_F(Mapping, ADatabaseThatHasGivenUpAVolumeStartsAgain) {
                                     "start tidemark-database@b.target"));
 }
 
+TEST_F(Mapping, ARunningDatabaseThatHasGainedAVolumeIsStartedAgain) {
+  serve("b.data", "b");
+  follow();
+  volumes["a.log"].set_database("b");
+  follow();
+  stopping.clear();
+  follow();
+  EXPECT_THAT(follow(), testing::Contains("start tidemark-database@b.target"));
+}
+
 TEST_F(Mapping, AMoveOfTheNewDatabaseNamesADeviceThatTheOldOneStillHas) {
   mounted = {"a.log"};
   volumes["a.log"].set_database("b");
