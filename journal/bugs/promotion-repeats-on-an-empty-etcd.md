@@ -10,6 +10,9 @@ began the same epoch again, on the old data.
 **Fix.** The swap that refills an etcd marks the record. The mark goes once every node has reported it, and so has shown its epoch. While it stands, or while etcd is behind
 a node, `promote` needs the quorum of `--without-etcd`, and `status` says that the site cannot be promoted, and names the nodes.
 
+That alone lost nothing, but served nothing either: the node that had served came back, and waited for the lost site to vouch for its disk. Before a rejoin only etcd and the peers can know
+of it. So once they have all answered, the operator's `promote --yes` or `confirm` lets it serve.
+
 **Rejected.** The larger quorum for every promotion: a site of two could not be promoted with one node down, which the manual promises. Ending the mark once all copies of one
 shard are heard: such a node may have voted for a promotion that only others entered, and a report does not show votes.
 

@@ -62,6 +62,12 @@ Status confirm(Desk& desk, const std::string& site, bool is_meant) {
         "without the writes since.",
         name_a_few({silent.begin(), silent.end()})));
   }
+  if (wire::awaits_rejoin(ours.highest, site)) {
+    desk.say(
+        fmt::format("If the etcd of {} has been emptied, you also vouch that no disk there has "
+                    "been put back from a backup.",
+                    site));
+  }
   if (!is_meant) return needs_yes("nothing was changed: add --yes to confirm");
 
   proto::Request order;

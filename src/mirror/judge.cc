@@ -49,9 +49,11 @@ bool has_heard_the_standby(const Disk& disk, const Evidence& evidence) {
 }
 
 bool is_vouched_for(const Disk& disk, const Evidence& evidence) {
-  const bool do_peers_agree = !evidence.peers.empty() && all_say(evidence.peers, Word::kNothing) &&
-                              (any_says(evidence.peers, Word::kHolds) ||
-                               (disk.is_newcomer && !knows_of_a_cut(evidence.copies)));
+  // Before a rejoin, only etcd and the peers can have heard of a promoted disk's writes.
+  const bool do_peers_agree =
+      !evidence.peers.empty() && all_say(evidence.peers, Word::kNothing) &&
+      (any_says(evidence.peers, Word::kHolds) || disk.is_of_a_confirmed_promotion ||
+       (disk.is_newcomer && !knows_of_a_cut(evidence.copies)));
   return evidence.etcd == Word::kHolds || any_says(evidence.copies, Word::kHolds) ||
          disk.past == kNeverNoted || do_peers_agree || disk.has_operators_word ||
          !rule_holds("silence-is-no-evidence");

@@ -13,6 +13,7 @@
 //   it was promoted, and etcd has had no note of that yet                | serve
 //   both peers answer, and one has such a position or the shard is added | serve
 //   the operator vouches for it                                          | serve
+//   the operator confirms a site with no standby yet, and peers answer   | serve
 //   no copy knows a position or a cut: it is new, and first tells them   | serve
 //   anything else                                                        | wait
 //
@@ -59,6 +60,8 @@ struct Disk {
   bool has_operators_word = false;
   // It has got back what its neighbours had. Until then, the standby may rightly be ahead of it.
   bool is_home = false;
+  // Its site was promoted, has had no standby since, and has just been confirmed by the operator.
+  bool is_of_a_confirmed_promotion = false;
 };
 
 struct Evidence {

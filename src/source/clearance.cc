@@ -93,10 +93,11 @@ void Clearance::set_site(Site site) {
 mirror::Ruling Clearance::ruling() const {
   mirror::Statements copies = copies_.statements();
   if (lacks_what_it_owes()) copies.push_back({"the standby", mirror::Word::kLacks});
-  return mirror::judge({options_.past, options_.has_run_all_along, options_.is_newcomer(),
-                        took_operators_word_, is_home_},
-                       {etcd_.word(), peers_.statements(), std::move(copies), accuser_,
-                        env_.clock.steady() - began_at_, options_.is_site_confirmed()});
+  return mirror::judge(
+      {options_.past, options_.has_run_all_along, options_.is_newcomer(), took_operators_word_,
+       is_home_, options_.awaits_rejoin() && options_.is_title_confirmed()},
+      {etcd_.word(), peers_.statements(), std::move(copies), accuser_,
+       env_.clock.steady() - began_at_, options_.is_site_confirmed()});
 }
 
 bool Clearance::lacks_what_it_owes() const {

@@ -35,6 +35,7 @@ class Clearance {
     std::function<bool()> is_site_confirmed;
     std::function<bool()> is_title_confirmed;  // By the operator; see mirror/title.h.
     mirror::EtcdNote::Writer writer;
+    std::function<bool()> awaits_rejoin;
   };
   struct Site {
     std::vector<std::string> peers;

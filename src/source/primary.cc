@@ -134,7 +134,8 @@ void Primary::seek_clearance(const Options& options) {
                          options.is_newcomer,
                          [this] { return site_->confirmation().may_serve(); },
                          [this] { return site_->station().has_operators_word(); },
-                         {site_->node().name, site_->host()}},
+                         {site_->node().name, site_->host()},
+                         [this] { return site_->interim().awaits_rejoin(); }},
       clearance_site(),
       Clearance::Events{
           [this] { on_home(); }, [this] { return reached(); }, [this] { serve(); },

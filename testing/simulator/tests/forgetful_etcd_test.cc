@@ -52,6 +52,8 @@ TEST_P(ForgetfulEtcd, ASecondPromotionWaitsForTheNodeThatServedTheFirst) {
   cluster.hosts().start("west-0");
   cluster.run_for(5s);
   EXPECT_EQ(cluster.hosts().node("west-1")->record().epoch().owners().at("s0"), "west-0");
+  EXPECT_FALSE(cluster.hosts().node("west-0")->open("s0.log"));
+  EXPECT_OK(cluster.promote("west"));
 }
 
 TEST_P(ForgetfulEtcd, ItWaitsEvenBeforeALeaderHasRefilledEtcd) {
