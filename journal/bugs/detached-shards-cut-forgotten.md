@@ -10,7 +10,7 @@ a detached shard served zeroes under its old name, where a member waited.
 **Fix.** The record keeps the last commit that covered each detached shard, until it is a member again or leaves the config.
 The promotion and the standby's testimony both ask `wire::last_commit_with`.
 
-**Cost.** After such a promotion, the withheld shard waits for its better copy, or for `promote --without-node`.
+**Cost.** After such a promotion, the withheld shard waits for its better copy, or for a `restore` on an empty disk there.
 
 **Left.** A shard that 0.2.0 detached has no such note.
 
