@@ -8,18 +8,19 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N13 | Removing a database ends its snapshots, though the plan says that nothing is deleted. | None |
 | N71 | After `trust-volume`, the local copy keeps the old content and counts as current, so a move serves a mix. | `test_a_trusted_volume_reads_the_same_after_a_move` |
 | K16 | [A shard's folder from another group](w05-foreign-folder.md) is promoted, and the only good copy is overwritten. | None |
 | K9 | Damage to both copies of the journal's last sync drops an answered write in silence. | None |
 | K3 | A node that cannot read its stored config for 2 s starts on an older one. | `AConfigThatStaysUnreadableIsNotReplacedByAnOlderOne` |
 | N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. | `test_a_removed_host_that_is_cut_off_takes_no_write` |
+| N18 | After a switchover there and back, an old export name opens on other data, so qemu can reconnect with a stale cache. | None |
 | K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. | `test_a_promotion_is_not_repeated_on_a_backup_of_etcd` |
 | K5 | If etcd [forgets a handover](o07-forgotten-handover.md), and the heir is then confirmed or loses its disk, the old owner's later writes are set aside. While the heir is away the shard waits, and only the log says why. | None |
 | N4 | [An inner page of checksums](checkpoint-gives-up-a-checksum-page.md) with several wrong bits, or unreadable for a minute, is still lost. So are the writes below it that a backlog holds by reference. | None |
 | N10 | By reading, if a rollback [dies between two hosts](second-rollback-takes-no-undo.md) of one database, one volume serves. The next run takes its new writes back, and no undo snapshot has them. | None |
 | N12 | By reading, if a whole handover falls within [the reload that adopts a volume](adopted-volume-of-a-moved-shard.md), the heir can serve its own file. The other node keeps the data. | None |
 | K15 | A shard that 0.2.0 detached [has no note of its last commit](detached-shards-cut-forgotten.md), so it can be promoted on its older copy. | None |
+| N92 | A stale standby node that [refills an empty etcd](stale-node-undoes-a-detach.md) undoes a detach, so a plain `promote` takes its old whole image. | None |
 | K10 | An unmirrored host that is [reset to a disk snapshot](w29-disk-from-the-last-moment.md) serves without all writes since it last reached another machine. No complete fix is known. | `test_an_old_disk_is_noticed_after_an_outage_of_etcd_and_the_link` |
 | K26 | [A dead client's delayed write](w20-dead-clients-write.md) lands over its successor's, through a proxy that ends at the Unix socket. | `test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one` |
 | K61 | Under load, 3 s of a full standby disk [end the oldest snapshot](../attacks-on-snapshots.md). | `test_a_snapshot_outlasts_a_disk_that_is_full_for_a_moment` |
@@ -37,6 +38,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | N60 | PostgreSQL on nbdfuse was damaged in 3 of 3 runs when its log's host lost power and its data's host ran on. With `restart_after_crash = off`, in 0 of 12. It may replay log from its cache. Mapped devices were not tried. | None |
 | N68 | On 0.2.0, 13 of 3,000 seeds fail `--with moves`, and none is traced. In six an old owner answers after the new one, in 91002233 by 3.5 s. 91001221 loses a change that was shown. | None: seeds move with the code |
+| N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. Neither is traced. | None: seeds move with the code |
 | K12 | By reading, a `switchover --cancel` that [stalls](w06-stalled-switchover.md) can let writes go on in a later switchover, which loses them and says so only afterwards. | None |
 | N62 | By reading, `attach`, `detach`, `quiesce` and `freeze` name no epoch, so a stalled `attach` can serve content that nobody saw. | None |
 | N63 | By reading: a rollback can name the wrong undo snapshot; a point can pass for whole though it lacks a removed volume, or held a withheld mix; a carry-back can follow a null pointer after SIGTERM. | None |
@@ -116,6 +118,8 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N83 | [A promoted site cannot roll back](promoted-site-cannot-roll-back.md) a served database until the rejoin. | `test_a_promoted_site_rolls_back_to_its_own_snapshot` |
 | N45 | `rejoin` waits for ever once its site is the source. By reading, one starting shard silences its node's orders. | `test_a_rejoin_ends_when_its_site_is_promoted` |
 | N29 | A drill and `snapshot exports` prefer a shard's home even if [its disk hangs](hung-standby-disk-hangs-going-back.md). | None |
+| N8 | If the standby has no image, `restore` [does not use a local copy](restore-blanks-a-local-copy.md) that is in the middle of a comparison. What it overwrites there is set aside. | None |
+| K8 | In an interrupted rollback, a shard that has finished lets the target snapshot expire while another still needs it. | None |
 | N32 | A lossy `restore` is [refused during a rollback](rollback-meets-restore-and-reload.md) on a shard that it must take back too. | None |
 | K40 | By reading, a history that is destroyed after [its pledge](refused-promotion-stops-the-history.md) to `promote --at` stops the shard for good. A failed promotion does not give its pledge back. | None |
 | K41 | By reading, `promote` can choose [a copy whose device hangs](promote-picks-hung-volumes.md) while nothing is to be written to it. | None |
@@ -146,6 +150,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | N48 | A reload without `--yes` gives up every local copy, if its file lacks `source_copies`. | `test_giving_up_the_local_copies_needs_yes` |
 | N43 | The manual's change of path is not taken for an adopted volume. | `test_an_adopted_volume_takes_a_new_path` |
+| K22 | [A rebuilt standby copy](rebuilt-copy-lacks-its-snapshots.md) regains neither points nor lists of changes. `status` warns of the points. | None |
 | N69 | On a slow standby disk, a drill of a kept point exits 0, and then fails a read and refuses clients. It showed in 6 of 27 runs, and was not traced. | None |
 | N88 | The mapper [deletes the links](mapper-deletes-lvm-links.md) of an LVM volume group named `tidemark`. | `test_the_mapper_spares_a_link_to_another_kind_of_device` |
 | N50 | After one etcd host has changed its address, the runbook cannot replace another: `certs renew` leaves `etcd.env` as it was. | `test_a_renewed_bundle_has_each_etcd_members_address` |
