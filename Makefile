@@ -74,7 +74,7 @@ test-races:
 	done
 
 # `contained` has no network, so the guests' kernel is fetched first.
-test-known-bugs: everything
+test-known-bugs: everything released
 	@tools/install-packages lab test
 	$(AS_ROOT) tools/debian-kernel build/debian-kernel linux-image-amd64
 	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \

@@ -13,14 +13,15 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K9 | Damage to both copies of the journal's last sync drops an answered write in silence. | None |
 | K3 | A node that cannot read its stored config for 2 s starts on an older one. | `AConfigThatStaysUnreadableIsNotReplacedByAnOlderOne` |
 | N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. | `test_a_removed_host_that_is_cut_off_takes_no_write` |
-| N18 | After a switchover there and back, an old export name opens on other data, so qemu can reconnect with a stale cache. | None |
+| N94 | [A dispute that 0.2.0 found](dispute-from-before-the-upgrade.md) clears when its files are deleted, though the standby stays wrong. | `test_a_dispute_from_before_the_upgrade_is_settled` |
+| N18 | After a switchover there and back, an old export name opens on other data, so qemu can reconnect with a stale cache. | `test_an_old_name_is_refused_after_a_switchover_there_and_back` |
 | K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. | `test_a_promotion_is_not_repeated_on_a_backup_of_etcd` |
 | K5 | If etcd [forgets a handover](o07-forgotten-handover.md), and the heir is then confirmed or loses its disk, the old owner's later writes are set aside. While the heir is away the shard waits, and only the log says why. | None |
 | N4 | [An inner page of checksums](checkpoint-gives-up-a-checksum-page.md) with several wrong bits, or unreadable for a minute, is still lost. So are the writes below it that a backlog holds by reference. | None |
 | N10 | By reading, if a rollback [dies between two hosts](second-rollback-takes-no-undo.md) of one database, one volume serves. The next run takes its new writes back, and no undo snapshot has them. | None |
 | N12 | By reading, if a whole handover falls within [the reload that adopts a volume](adopted-volume-of-a-moved-shard.md), the heir can serve its own file. The other node keeps the data. | None |
 | K15 | A shard that 0.2.0 detached [has no note of its last commit](detached-shards-cut-forgotten.md), so it can be promoted on its older copy. | None |
-| N92 | A stale standby node that [refills an empty etcd](stale-node-undoes-a-detach.md) undoes a detach, so a plain `promote` takes its old whole image. | None |
+| N92 | A stale standby node that [refills an empty etcd](stale-node-undoes-a-detach.md) undoes a detach, so a plain `promote` takes its old whole image. | `test_a_detach_outlasts_an_empty_etcd` |
 | K10 | An unmirrored host that is [reset to a disk snapshot](w29-disk-from-the-last-moment.md) serves without all writes since it last reached another machine. No complete fix is known. | `test_an_old_disk_is_noticed_after_an_outage_of_etcd_and_the_link` |
 | K26 | [A dead client's delayed write](w20-dead-clients-write.md) lands over its successor's, through a proxy that ends at the Unix socket. | `test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one` |
 | K61 | Under load, 3 s of a full standby disk [end the oldest snapshot](../attacks-on-snapshots.md). | `test_a_snapshot_outlasts_a_disk_that_is_full_for_a_moment` |
@@ -28,7 +29,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N80 | So does [a restore at the source](restore-ends-a-drill.md), and `drill status` lists no problem. | `test_a_drill_outlasts_a_restore_or_says_why_not` |
 | N82 | With a standby node cut off, [a second drill starts](second-drill-beside-a-written-one.md), and ends part of one that was written to. | `test_no_second_drill_starts_beside_one_that_was_written_to` |
 | N89 | [A move from a stopped node](move-from-a-stopped-node.md) leaves the engine and its mounts running on the old host. | `test_a_database_that_is_moved_from_a_stopped_node_stops_there` |
-| K18 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) within one cut break the order. No check of clocks can tell. | `test_clock_faults_that_cancel_break_no_order` |
+| K18 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) within one cut break the order. No check of clocks can tell. | `test_clock_faults_that_cancel_break_no_order`, whose seeds show it only on some commits |
 | K17 | `restore --yes` and `rollback` [keep other databases' writes](w35-restore-and-dependent-writes.md) that depended on the lost ones. No fix can exist. | `test_a_rollback_keeps_the_order_across_databases` |
 | K25 | [A cut can tear](t-cut-tears-a-block.md) an unanswered request: a write of over a quarter of the journal, or an unaligned trim or zeroing of over 1 MiB. | `test_no_cut_tears_a_large_write` |
 
@@ -82,8 +83,8 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Bug | Test |
 |---|---|---|
 | N78 | `move`, `switchover` and `rollback` [stop databases, and then wait](commands-stop-mail-without-etcd.md) for a source's etcd that takes no writes. | `test_a_command_that_etcd_blocks_stops_no_database` |
+| N95 | At a site that 0.2.0 promoted, the upgrade [refuses the plain export name](upgrade-refuses-a-name-in-use.md) that clients may use. | `test_an_upgrade_keeps_the_name_that_a_client_uses` |
 | N30 | From about 400 checks a node, HAProxy swamps its HTTP port, so no mail follows a promotion. | `test_a_node_answers_two_proxies_checks_of_each_database` |
-| N31 | A rollback that is refused during a first copy leaves the volume dead, and `status` says that it serves. | `test_a_refused_rollback_leaves_the_volume_usable` |
 | N34 | A trim on a device that cannot zero stops the shard's writes for 23 s. | `test_a_trim_of_a_plain_device_stops_no_other_volume` |
 | N36 | With a journal that shares its blocks, as after `cp -a` on XFS, a full disk fails writes and bars a promotion. | `test_a_journal_that_was_copied_fails_no_write_on_a_full_disk` |
 | N59 | A source node cannot start on a full XFS. | `test_a_source_node_starts_on_a_full_xfs` |
@@ -133,7 +134,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N76 | With [14 shards on a host](many-tails-fill-the-mirror.md), 4 MiB of backlog a shard ends the mirrors, so one lost host stops the whole image. | `test_a_host_with_many_shards_stays_mirrored` |
 | N58 | A certificate file that cannot be loaded cuts a running node off from etcd, and `status` blames etcd. | `test_a_running_node_keeps_its_last_good_certificate_for_etcd` |
 | K46 | One machine with [a thin route](t-bad-paths.md) to the other site holds the whole image back, or all commits if its backlog trickles. `status` does not name such a standby node. | `AStandbyNodeWithAThinRouteHoldsNoImageBack`, `AHostWithAThinRouteHoldsNoImageBack`, `AHostWhoseBacklogTricklesOverAThinRouteTakesAnother` |
-| K47 | A host that loses large packets on every path, or is over 250 ms from its leader, holds the whole image back. | `test_a_host_that_loses_large_packets_holds_no_image_back`, `AHostThatIsVeryFarFromItsLeaderIsPartOfACut` |
+| K47 | A host that loses large packets on every path, or is over 250 ms from its leader, holds the whole image back. | `test_a_host_that_loses_large_packets_holds_no_image_back`, `test_a_host_that_is_very_far_from_its_leader_is_part_of_a_cut` |
 | K48 | So does a host that [ships slower than it writes](r04m-slow-shipper.md). | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | K50 | [A volume that neither standby copy can hold](h07-volume-too-large.md) stops its whole shard from shipping. | `test_a_volume_that_no_standby_can_hold_stalls_no_other` |
 | K51 | Nothing commits while either site's etcd has no majority. | `test_cuts_commit_without_the_standbys_etcd` |

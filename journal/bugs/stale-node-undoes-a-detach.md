@@ -9,4 +9,4 @@ of 2 runs. That image was consistent and its lag true, and `--image newest` had 
 
 **Fix.** None yet. It is [open](open.md).
 
-**Test.** None.
+**Test.** `test_a_detach_outlasts_an_empty_etcd`, expected to fail.

@@ -1,9 +1,7 @@
 """Steps that several tests of open bugs share."""
 
 import http.client
-import os
 import re
-import subprocess
 import time
 from contextlib import closing
 from typing import Any, Callable
@@ -11,9 +9,7 @@ from typing import Any, Callable
 import nbd
 
 from deployment import Deployment
-from drills import write_and_replicate
-from harness import BIN, Lab, run, wait_until
-from harness.programs import words
+from harness import Lab, run
 
 BLOCK, MIB = 4096, 1 << 20
 MAIL = b"mail".ljust(BLOCK)
@@ -85,23 +81,6 @@ def longest_write(volume: nbd.NBD, data: bytes, goes_on: Callable[[], bool]) -> 
         longest = max(longest, time.monotonic() - began)
         time.sleep(0.1)
     return longest
-
-
-def begin_slow_rollback(lab: Lab, mebibytes: int) -> subprocess.Popen[bytes]:
-    """Gives db000 that much data. Returns when the standby has part of a rollback to "good"."""
-    volume = lab.connect("east", "db000.data")
-    for number in range(mebibytes):
-        volume.pwrite(os.urandom(MIB), number * MIB)
-    lab.wait_until_replicated()
-    lab.tidemark("snapshot", "create", "good", site="west")
-    write_and_replicate(lab, os.urandom(12 * MIB))
-    rollback = lab.spawn("rollback", *words(BIN / "tidemark", "rollback", "db000", to="good",
-                                            config=lab.config, site="east", rate="100kB/s",
-                                            yes=True))
-    wait_until(lambda: "% compared" in lab.log("rollback"), "the rollback to begin")
-    wait_until(lambda: lab.status("west")["unprotected_volumes"], "it to reach the standby")
-    time.sleep(2)
-    return rollback
 
 
 def takes_writes(site: Lab | Deployment, name: str = "east") -> bool:

@@ -1,25 +1,9 @@
 """Open bugs of rollbacks."""
 
 from drills import write_and_replicate
-from expected import may_show, promise, shows
-from harness import Lab, wait_until
-from steps import BLOCK, MAIL, begin_slow_rollback, comes_true, small_lab, takes_writes
-
-
-@may_show("N31: a refused rollback leaves a volume dead.")
-def test_a_refused_rollback_leaves_the_volume_usable(lab: Lab) -> None:
-    small_lab(lab, hosts=2, volume_size="256MiB", journal_size="16MiB")
-    begin_slow_rollback(lab, 200).kill()
-    lab.tidemark("limit", "4MB/s", site="west")  # So that the rejoin's copy takes a while.
-    lab.promote()
-    lab.tidemark("rollback", "db000", site="west", to="good", yes=True)
-    lab.tidemark("attach", "db000", site="west", yes=True)
-    wait_until(lambda: lab.tidemark("rejoin", site="east", yes=True), "the rejoin")
-    wait_until(lambda: takes_writes(lab, "west"), "the database to serve")
-    lab.tidemark("rollback", "db000", site="west", to="good", yes=True, check=False)
-    lab.tidemark("limit", "none", site="west")
-    with promise():
-        assert comes_true(lambda: takes_writes(lab, "west"), 15)
+from expected import promise, shows
+from harness import Lab
+from steps import BLOCK, MAIL, small_lab
 
 
 @shows("N83: a promoted site cannot roll back to its own snapshot until the rejoin.")

@@ -2,13 +2,12 @@
 
 import os
 import signal
-import socket
 import time
 from contextlib import suppress
 
 import nbd
 
-from drills import connect
+from drills import connect, write_and_replicate
 from expected import may_show, promise, shows
 from harness import Lab, run, wait_until
 from mail_host import PROXY
@@ -38,9 +37,7 @@ def test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one(lab: Lab)
     dead = connect(f"{export}?socket={relay}")
     proxy.send_signal(signal.SIGSTOP)
     os.waitpid(proxy.pid, os.WUNTRACED)
-    dead.aio_pwrite(b"stale".ljust(BLOCK), 0)
-    with socket.socket(fileno=os.dup(dead.aio_get_fd())) as connection:
-        connection.shutdown(socket.SHUT_RDWR)
+    dead.aio_pwrite(b"stale".ljust(BLOCK), 0)  # Its machine then dies, and so closes nothing.
     successor = lab.connect("east", "db000.data")
     successor.pwrite(MAIL, 0)
     proxy.send_signal(signal.SIGCONT)
@@ -86,3 +83,32 @@ def test_a_removed_host_that_is_cut_off_takes_no_write(lab: Lab) -> None:
         return False
     with promise():
         assert not comes_true(is_answered, 20)
+
+
+@shows("N18: after a switchover there and back, an old export name opens on other data.")
+def test_an_old_name_is_refused_after_a_switchover_there_and_back(lab: Lab) -> None:
+    small_lab(lab, hosts=1, standby_nodes=1)
+    uri = lab.exports("east")["db000.data"]
+    lab.tidemark("switchover", site="west", yes=True)
+    lab.connect("west", "db000.data").pwrite(MAIL, 0)
+    lab.wait_until_replicated("east")
+    lab.tidemark("switchover", site="east", yes=True)
+    with promise():
+        assert not comes_true(lambda: run("nbdinfo", "--size", uri, check=False).stdout, 10)
+
+
+@may_show("N92: a stale standby node that refills an empty etcd undoes a detach.")
+def test_a_detach_outlasts_an_empty_etcd(lab: Lab) -> None:
+    small_lab(lab, hosts=2, set="replication.mirrors=off")
+    lab.wait_until_on_every_copy()
+    lab.stop("west-0")
+    lab.wait_until_replicated()
+    lab.kill("east-0")
+    wait_until(lambda: lab.tidemark("detach", "mbx000", site="east", yes=True), "the detach")
+    write_and_replicate(lab, MAIL, volume="db001.data")
+    lab.kill("west-1")
+    lab.wipe("west-etcd")
+    lab.start("west-etcd", "west-0")
+    lab.wait_for_status("west", leader="west-0")
+    with promise():
+        assert comes_true(lambda: (lab.status("west")["lag_seconds"] or 99) < 2, 20)
