@@ -41,9 +41,13 @@ void ShelfLeveller::look() {
   request.set_compare_shelves(shelf_.fingerprint());
   is_asking_ = true;
   line_->ask(request, {}, kPatience,
-             [this, asked = request.compare_shelves()](const Result<Answer>& answer) {
+             [this, asked = request.compare_shelves(),
+              now = env_.clock.steady()](const Result<Answer>& answer) {
                is_asking_ = false;
-               if (answer && asked == shelf_.fingerprint()) take_in(answer->reply);
+               if (answer && asked == shelf_.fingerprint()) {
+                 safe_at_ = now;
+                 take_in(answer->reply);
+               }
                shelf_.has_news() || !wanted_.empty() ? timer_->set(kInterval) : line_.reset();
              });
 }
@@ -55,7 +59,9 @@ void ShelfLeveller::take_in(const proto::Reply& reply) {
       snapshots_in(reply.has_same_shelf() ? same : reply.state());
   shelf_.learn_from(theirs);
   std::map<std::uint64_t, Wanted> before = std::exchange(wanted_, {});
+  safe_on_partner_.clear();
   for (const proto::NamedSnapshot& about : theirs) {
+    if (reply.has_spare_room() && !about.volumes().empty()) safe_on_partner_.insert(about.name());
     if (shelf_.lacks(about)) (wanted_[about.id()] = before[about.id()]).about = about;
   }
   if (regaining_ && !wanted_.contains(regaining_->about().id())) regaining_.reset();
@@ -122,6 +128,12 @@ void ShelfLeveller::forget(const proto::DeleteSnapshots& order) {
     wanted_.erase(id);
     if (regaining_ && regaining_->about().id() == id) regaining_.reset();
   }
+}
+
+bool ShelfLeveller::is_safe_on_partner(const std::string& name, Nanos since) {
+  if (safe_at_ >= since) return safe_on_partner_.contains(name);
+  if (!is_asking_) timer_->set(0ns);
+  return false;
 }
 
 void ShelfLeveller::describe(admin::proto::ShardStatus& status) const {

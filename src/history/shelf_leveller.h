@@ -32,6 +32,9 @@ class ShelfLeveller {
   void interrupt() { regaining_.reset(); }
   bool give_up(const Error& reason);  // It waits before the next try. False if there was none.
   void forget(const proto::DeleteSnapshots& order);
+  // Whether the other copy has said since then that it keeps that snapshot, and has room for it.
+  // If it has said nothing since, it is asked now.
+  bool is_safe_on_partner(const std::string& name, Nanos since);
   void describe(admin::proto::ShardStatus& status) const;  // What it lacks.
 
  private:
@@ -54,6 +57,8 @@ class ShelfLeveller {
   Copy copy_;
   std::optional<Line> line_;
   bool is_asking_ = false;
+  std::set<std::string> safe_on_partner_;
+  Nanos safe_at_ = Nanos::min();
   std::map<std::uint64_t, Wanted> wanted_;  // By id.
   std::optional<Regaining> regaining_;      // One of those.
   std::unique_ptr<env::Timer> timer_;

@@ -298,6 +298,21 @@ TEST_F(Snapshots, OutlastsADiskThatAnotherProgramFillsForAWhile) {
   EXPECT_THAT(rig.snapshots().find("kept").value().shards_on_one_copy, IsEmpty());
 }
 
+TEST_F(Snapshots, OutlastsSomeSecondsOfFullDisksUnderLoad) {
+  ASSERT_OK(rig.create({"kept"}));
+  rig.run_for(1s);
+  for (const bool is_full : {true, false}) {
+    for (const char* node : {"west-0", "west-1"}) {
+      fake::Disk& disk = rig.machine(node).disk();
+      disk.faults() = {};
+      if (is_full) disk.faults().capacity = disk.bytes_used();
+    }
+    rig.run_for(is_full ? 7s : 0s);
+  }
+  ASSERT_OK(rig.catch_up());
+  EXPECT_OK(rig.check_snapshot("kept"));
+}
+
 // a-trusted-file-has-no-past
 TEST_F(Snapshots, EndsOnACopyWhoseFileIsTakenAsItIs) {
   ASSERT_OK(rig.catch_up());
