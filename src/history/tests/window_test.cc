@@ -116,12 +116,22 @@ TEST_P(WindowSeeds, DamageIsRefusedAndNeverShown) {
   ASSERT_OK(rig.oracle().verdict());
 }
 
-// A point needs all of its own layer, but perhaps nothing of a later one.
+// A point needs all the content of its own layer, but perhaps nothing of a later one. It needs no
+// frame of a layer that has an index.
 void damage_early_layers(Rig& rig, const std::string& node) {
   fake::Disk& disk = rig.machine(node).disk();
   for (int layer = 0; layer < 4; ++layer) {
     const std::string path = layer_files(rig, node).at(layer);
-    disk.flip_bit(path, disk.peek(path)->size() - 1);
+    std::uint64_t content_end = 0;
+    auto note = [&](const std::vector<Patchwork::Part>& parts) {
+      for (const auto& [extent, patch] : parts) {
+        content_end = std::max(content_end, patch->at + patch->piece_bytes);
+      }
+      return Status{};
+    };
+    const Layer opened = Layer::open(disk, path).value();
+    CHECK(opened.list(opened.length(), note));
+    if (content_end != 0) disk.flip_bit(path, content_end - 1);
   }
 }
 
