@@ -266,8 +266,10 @@ void Window::expire() {
     note_loss("it has too many points");
     drop_oldest();
   }
-  if (bytes() <= settings_.size) return;
-  shrink_to(settings_.size, costs(),
+  // It grows until the next check, and until the space has been freed.
+  const std::uint64_t limit = settings_.size - settings_.size / 32;
+  if (bytes() <= limit) return;
+  shrink_to(limit, costs(),
             fmt::format("more was overwritten than history.size ({}) holds",
                         config::format_size(settings_.size)));
 }
