@@ -11,6 +11,6 @@
 a flood would then take the last bytes, which freeing part of a layer needs.
 A first attempt also waited while the other copy was well. `GivesWayOnlyOnAFullDiskAndAfterAWarning` then failed: the copy had fallen so far behind that it asked for more room than the snapshot freed.
 
-**Cost.** On such a disk, the recovery point can fall 10 s further behind. At a source that has snapshots, writes can wait that long.
+**Cost.** While the last copy waits, the recovery point can fall 10 s further behind. At a source that has snapshots, writes can wait that long.
 
 **Test.** `Snapshots.OutlastsSomeSecondsOfFullDisksUnderLoad`.
