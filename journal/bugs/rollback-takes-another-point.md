@@ -11,6 +11,9 @@ after the damage. Both exited 0.
 use. The layout keeps the age that began a rollback: the same age finishes it, and any other is refused. Once a rollback has begun, the names of its
 two snapshots stand for their ids.
 
+The tester of this fix killed a run before its `begin`, so that no age was stored, and the rerun took the later point again. An age is now refused while
+the snapshot that such a run made for its point is left (`AnAgeIsRefusedAfterARunThatDiedBeforeItBegan`).
+
 **Rejected.** Taking every age for the begun point: an operator who finds that point too late, and gives a greater age, would silently get the old one.
 
 **Cost.** After a promotion, with the old site down, `--at` needs a time in place of a number.

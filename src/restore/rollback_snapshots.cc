@@ -148,6 +148,24 @@ Status make_target(admin::Desk& desk, const RollbackOrder& order, RollbackPlan& 
   return {};
 }
 
+// A run that died before it changed a volume has left only its target, which does not know the age.
+Status check_no_target_is_left(const RollbackOrder& order, const Lists& lists) {
+  for (const auto& [site, list] : lists) {
+    for (const SnapshotStatus& left : list.snapshots) {
+      if (!is_made_for_a_point(left.about.name()) ||
+          !std::ranges::equal(left.about.databases(), order.databases)) {
+        continue;
+      }
+      return fail(
+          "an earlier rollback chose the point of {0}, and an age now names a later one. Give "
+          "`--to {1}` to go there. Or give a time, or run `tidemark snapshot delete {1} --site "
+          "{2}`",
+          history::format_moment(left.about.point().unix_ms() * 1ms), left.about.name(), site);
+    }
+  }
+  return {};
+}
+
 // The line that began a rollback must finish it, though an age now names a later moment, and its
 // own writes may have pushed its point out of the history.
 Status take_point(admin::Desk& desk, const RollbackOrder& order, const Lists& lists,
@@ -168,6 +186,7 @@ Status take_point(admin::Desk& desk, const RollbackOrder& order, const Lists& li
     }
     return take_named(desk.config(), order, lists, to, plan);
   }
+  if (order.age) TRY(check_no_target_is_left(order, lists));
   if (std::holds_alternative<history::CutNumber>(at) && takes_begun_point()) return {};
   const Status made = make_target(desk, order, plan);
   return made || takes_begun_point() ? Status{} : made;

@@ -117,6 +117,30 @@ TEST(RollbackOverlap, AnAgeThatIsGivenAgainNamesThePointThatWasBegun) {
   EXPECT_TRUE(rig.read("east").value() == wanted);
 }
 
+TEST(RollbackOverlap, AnAgeIsRefusedAfterARunThatDiedBeforeItBegan) {
+  Damaged rig(12, 448 * kKiB, keep_points);
+  ASSERT_OK(rig.prepare());
+  rig.run_for(2s);
+  rig.age = 1s;
+  auto ago = [&] { return history::PointName{rig.cluster().desk().env().clock.wall() - 1s}; };
+  bool has_planned = false;
+  rig.stop_engines = [&] {
+    has_planned = true;
+    rig.cluster().network().partition("east", "west");
+    return Status{};
+  };
+  auto errand = rig.begin_for(10min, ago());
+  ASSERT_OK(rig.await("its plan", [&] { return has_planned; }));
+  errand.reset();
+  rig.stop_engines = [] { return Status{}; };
+  rig.cluster().network().heal_all();
+  rig.run_for(5s);
+  const std::string target = rig.last_plan.target.about.name();
+  ASSERT_THAT(refusal_of(rig.run(ago())), HasSubstr("--to " + target));
+  rig.age.reset();
+  EXPECT_OK(rig.run(target));
+}
+
 TEST(RollbackOverlap, AnotherHostIsRestoredBesideIt) {
   for (const bool is_running : {true, false}) {
     Damaged rig(5, 4 * kMiB);
