@@ -15,6 +15,9 @@ overwritten, in `salvage/epoch-N-unpromoted`. It also holds for a copy that 0.2.
 **Not chosen.** To set aside only if the owner has not. The copy cannot know: the owner's disk may turn out to be old, or die before it has
 listed its writes.
 
+**What failed.** Seed 23 aborted in the applier. A copy that is fenced while it receives notes its journal's head as the place from which to set aside, and
+a power cut or the dropping of half a batch can take the journal back before that. The copy now stores the lower place before it receives again.
+
 **Cost.** After a failover, a local copy needs room for all that either site has changed, as its owner does. Nothing after a switchover.
 
 **Test.** `DeposedCopies.*`.

@@ -64,6 +64,12 @@ Status Receiving::follow() {
     return {};
   }
   TRY(start());
+  // What follows its last whole batch is gone, and new records will lie across those places.
+  if (const Lsn end = replica_->inbox().durable_end(); Lsn{state().unpromoted().begin()} > end) {
+    state().mutable_unpromoted()->set_begin(std::to_underlying(end));
+    copy_.change_role(copy_.why_not_serving());
+    return {};
+  }
   replica_->inbox().on_record(copy_.record);
   follow_rejoin();
   judge_folder();

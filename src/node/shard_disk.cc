@@ -180,6 +180,10 @@ void ShardDisk::watch_fork() {
 void ShardDisk::watch_rebuilds() {
   if (has_ended(state_.rebuild(), *store_)) state_.clear_rebuild();
   if (has_ended(state_.unpromoted(), *store_)) state_.clear_unpromoted();
+  if (Lsn{state_.rebuild().begin()} > store_->head()) {
+    state_.mutable_rebuild()->set_begin(std::to_underlying(store_->head()));
+    save_state([] {});
+  }
   if (state_.has_rebuild()) watch(state_.rebuild());
   unpromoted_ = state_.has_unpromoted() ? watch(state_.unpromoted()) : nullptr;
 }
@@ -189,7 +193,9 @@ std::shared_ptr<rejoin::SetAside> ShardDisk::watch(const proto::Rebuild& rebuild
   auto set_aside = std::make_shared<rejoin::SetAside>(env_.disk, folder_ + "/" + rebuild.folder(),
                                                       *store_, all, all);
   if (rebuild.has_end()) set_aside->end_at(Lsn{rebuild.end()});
-  store_->add_observer(set_aside, std::max(store_->imaged(), Lsn{rebuild.begin()}));
+  // A power cut may have taken the journal back to before it began.
+  store_->add_observer(set_aside,
+                       std::clamp(Lsn{rebuild.begin()}, store_->imaged(), store_->head()));
   return set_aside;
 }
 
