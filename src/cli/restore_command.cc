@@ -8,6 +8,7 @@
 #include "cli/output.h"
 #include "config/quantity.h"
 #include "rejoin/carry_back.h"
+#include "restore/old_hosts.h"
 #include "restore/restoration.h"
 
 namespace tidemark::cli {
@@ -133,6 +134,12 @@ void describe(const config::Config& config, const restore::Plan& plan, Nanos now
         fmt::join(plan.databases, ", "));
   }
   say_what_stays(config, plan);
+  for (const restore::OldHost& old : plan.old_hosts) {
+    fmt::print(
+        "{} must be off: it could still answer for shard {}, and those writes would be lost.\n",
+        old.host.empty() ? "Any other machine that has run " + old.node : "The host at " + old.host,
+        old.shard);
+  }
   std::fflush(stdout);
 }
 
@@ -220,6 +227,7 @@ Status restore_shards(Session& session, const RestoreOptions& options) {
     }
     report()["restore"] = json_of(plan);
     describe(session.config(), plan, session.env().clock.wall());
+    TRY(restore::check_old_hosts(plan, options.without_old_hosts));
     if (!may_go_on(plan, options))
       return admin::needs_yes("nothing was changed: add --yes to restore");
     has_begun = true;
@@ -271,6 +279,10 @@ void add_restore_command(CLI::App& app) {
       ->capture_default_str();
   command.add_flag("--without-standby", options->without_standby,
                    "The other site is gone for good: use this site's second copies, however old");
+  command
+      .add_option("--without-old-host", options->without_old_hosts,
+                  "The machine on which this node ran before it was replaced is off")
+      ->type_name("NODE");
   command.add_flag("--yes", options->yes, "Go on even if databases must go back in time");
 }
 

@@ -12,6 +12,7 @@ struct RestoreOptions {
   std::string rate = "none";
   bool yes = false;
   bool without_standby = false;
+  std::set<std::string> without_old_hosts;  // Nodes whose former machines are off.
   std::set<std::string> may_lose_on;  // Without `yes`: the nodes whose writes may be given up.
 };
 

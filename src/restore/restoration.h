@@ -58,6 +58,7 @@ class Restoration {
   void describe_views();
   void follow_the_cuts();
   void check_pins();
+  void confirm();
   bool needs_common_cut(const ShardPlan& shard) const;
   void abandon();
   void begin_lost();

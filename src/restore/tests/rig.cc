@@ -1,5 +1,6 @@
 #include "restore/tests/rig.h"
 
+#include "restore/old_hosts.h"
 #include "ship/batch.h"
 #include "ship/transfer_protocol.h"
 #include "simulator/held_copy.h"
@@ -57,6 +58,7 @@ void Rig::lose_disk(const std::string& node, const fake::Disk::Snapshot* old) {
 void Rig::begin(bool yes, const std::string& machine) {
   auto confirm = [this, yes](const Plan& plan) -> Status {
     plan_ = plan;
+    TRY(check_old_hosts(plan, without_old_hosts));
     if (!yes && plan.loses_writes()) return fail("not confirmed");
     return {};
   };

@@ -63,6 +63,8 @@ class Rig {
   // Waits until every copy holds what the source serves.
   Status await_equal_sites();
 
+  std::set<std::string> without_old_hosts;  // As the operator's option.
+
  private:
   simulator::Cluster cluster_;
   std::unique_ptr<Restoration> restoration_;
