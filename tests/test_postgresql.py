@@ -35,7 +35,7 @@ def await_transactions(database: PostgreSQL, more: int) -> int:
 @pytest.mark.parametrize("loses_power", [False, True])
 def test_promoted_site_recovers_and_a_volume_by_volume_copy_does_not(lab, loses_power):
     lab.up(split=True, databases=1, disks="ext4" if loses_power else None)
-    east, west = lab.exports("east"), lab.exports("west")
+    east = lab.exports("east")
     with Machine(lab) as machine:
         database = postgresql_on(machine, east[WAL], east[DATA], fresh=True)
         database.create()
@@ -48,6 +48,7 @@ def test_promoted_site_recovers_and_a_volume_by_volume_copy_does_not(lab, loses_
         (lab.power_cut if loses_power else lab.kill)("east")
 
     lab.promote()
+    west = lab.exports("west")
     late_data = copy_of(lab, "west", DATA)
     with Machine(lab) as machine:
         database = postgresql_on(machine, west[WAL], west[DATA])

@@ -12,9 +12,13 @@ host that woke also took the new host's key for the leader's work, took it back,
 
 - Every mirrored shard answers only under a lease. So a reload to `source_copies = 1` no longer ends one either.
 - A shard that finds another run in its key never replaces that value. It ends its clients, and its disk is judged as at any start.
+  A restore puts a new run there before it changes a volume.
+- With no seal there is no lease. Each run therefore notes its address and machine in etcd. If the lost shard's node has others, `restore`
+  refuses until `--without-old-host` says that the old one is off. With the same two, the old process has ended, and nothing is asked.
+  If the note is of 0.2.0 or etcd has lost it, the plan says that any other machine must be off, and `--yes` vouches for that.
 
 **Rejected:** calling such a disk lost at once. A late swap of the node's own last run looks the same.
 
 **Cost:** with one source copy too, reads now wait while a host reaches neither a mirror nor etcd.
 
-**Tests:** `Lease.IsNeededWithNoLocalCopyToo`, which replaces the half of a test that asserted the fault.
+**Tests:** `Lease.IsNeededWithNoLocalCopyToo`, which replaces the half of a test that asserted the fault, and `OldHost.*`.
