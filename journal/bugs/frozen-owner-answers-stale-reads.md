@@ -19,10 +19,15 @@ neighbours hang, reads wait until the shard has gone alone, which takes 0.7 s, o
 
 **Test:** `Lease.ShowsNothingOnAHostThatWasFrozenWithItsClocks`. The rule is `a-read-asks-a-neighbour`.
 
-**Found on the way.** The pings change what every seed does, and two tests then failed.
+**Found on the way.** The pings change what every seed does, and four tests then failed.
 
 - `MirrorRule.KeepsThePromises/AnswersAloneThenMirrors`: a shard went alone after 0.25 s, but kept its own tail only once its neighbours
   counted as failed, 0.4 s later. A burst in between passed the journal, so it could not be mirrored until the standby had caught up.
   It now begins that tail as it goes alone. A first guess, that the last tail was closed before its successor had it, was wrong.
 - `SeldomAwake` allows 1 s between commits, so a node that wakes for 2 ms in 0.9 s must ship in every waking until it steps aside. Of seeds 1 to 90,
   three miss one without this change, and two with it.
+- `SickDisk.OneWhoseSyncsEndButTakeSecondsStaysAside`: two slow syncs ended close together, and the second passed for a quick one.
+  A shard that stands aside now times a sync only from an idle journal.
+- `OneMachine.CostsLittleLagAndNoWaitElsewhere/LeaderCutOff`: a write took 10.1 ms as a neighbour returned. By reading, with three live links the
+  first to answer may be one that the key does not name, which cancels the timer that feeds the others. All are now fed at once in that
+  spell. The test passes, but the change also alters what its seed does, so this cause is not proven.

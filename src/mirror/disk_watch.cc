@@ -11,7 +11,8 @@ void DiskWatch::look(Nanos now, bool is_awaited, bool is_aside) {
   now_ = now;
   if (std::exchange(durable_, store_.durable()) != store_.durable()) {
     was_sync_overdue_ = is_overdue(syncing_since_) && rule_holds("a-slow-disk-stays-aside");
-    syncing_since_.reset();
+    // Syncs that were under way together end together, which shows nothing good of the later ones.
+    if (!is_aside || !was_sync_overdue_) syncing_since_.reset();
   }
   const bool is_syncing = durable_ < store_.head();
   syncing_since_ = is_syncing ? syncing_since_.value_or(now) : std::optional<Nanos>();

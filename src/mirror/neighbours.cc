@@ -205,10 +205,16 @@ void Neighbours::pump(Lsn trim) {
 // One exchange at a time, so that messages grow instead of multiplying when the nodes are busy.
 void Neighbours::feed() {
   const auto send_batches = [&] {
+    // While a neighbour is being replaced, the first to answer may be one that the key does not
+    // name.
+    const bool is_changing = std::ranges::count_if(to_others(links_, options_), &Link::is_live) >
+                             std::ptrdiff_t{kNeighbours};
     for (const auto& link : links_) {
       // What the applier has taken may soon leave the journal.
       const std::uint64_t unsent = link->unsent_bytes();
-      if (unsent >= kBatchBytes || unsent > store_.head() - store_.scheduled()) link->pump();
+      if (is_changing || unsent >= kBatchBytes || unsent > store_.head() - store_.scheduled()) {
+        link->pump();
+      }
     }
   };
   auto others = to_others(links_, options_);
