@@ -17,7 +17,7 @@ every commit of an engine. It stays under the timed lease.
 **Cost:** on a mirrored shard, a read takes at least one round trip inside the site, and up to two if a ping is under way. If both
 neighbours hang, reads wait until the shard has gone alone, which takes 0.7 s, or until etcd is back.
 
-**Test:** `Lease.ShowsNothingOnAHostThatWasFrozenWithItsClocks`. The rule is `a-read-asks-a-neighbour`.
+**Test:** `Lease.IsNotEnoughForARead`. A test that froze a simulated machine for 30 s passed without the fix too, and was dropped. The rule is `a-read-asks-a-neighbour`.
 
 **Found on the way.** The pings change what every seed does, and four tests then failed.
 

@@ -79,8 +79,8 @@ TEST_F(RemovedNode, OneThatOnlyLostItsShardDoesNotServeItForAMoment) {
   group_->stop("east-3");
   const auto disk = group_->machine("east-3").disk().snapshot();
   give_its_volume_away(false);
-  for (const char* node : {"east-1", "east-2", "west-0", "west-1"}) group_->machine(node).kill();
-  for (int round = 0; round < 4; ++round) {  // It asks a node for the config by chance.
+  for (const char* node : {"east-1", "east-2", "west-0"}) group_->machine(node).pause();
+  for (int round = 0; round < 8; ++round) {  // It asks a node for the config by chance.
     group_->machine("east-3").kill();
     group_->machine("east-3").disk().restore(disk);
     boot();

@@ -100,20 +100,17 @@ TEST_F(Lease, IsNotNeededWithoutMirrors) {
 }
 
 // a-read-asks-a-neighbour
-TEST_F(Lease, ShowsNothingOnAHostThatWasFrozenWithItsClocks) {
+// To itself, a host that was frozen with its clocks and wakes cut off looks just like this one.
+TEST_F(Lease, IsNotEnoughForARead) {
   start(2);
-  fake::Machine& old_owner = cluster_->machine("east-0");
-  old_owner.pause();
-  old_owner.clock().freeze(30s);
   cut_off();
-  cluster_->run_for(30s);
-  ASSERT_OK(cluster_->hosts().node("east-1")->open("s0.data"));
-  old_owner.resume();
   auto count = [this](const auto& outcome) { answers_ += outcome.has_value() ? 1 : 0; };
   volume_->read(0, 4096, count);
   volume_->block_status(0, 4096, count);
   cluster_->world().run_for(5s);
   EXPECT_EQ(answers_, 0);
+  heal();
+  EXPECT_EQ(ask(5s), 5);
 }
 
 }  // namespace
