@@ -14,6 +14,9 @@ marks. With no image, a silent local copy refuses the restore.
 **Not chosen.** To serve those volumes at once. The copy is at no cut, so the rest of a database that spans shards may be ahead of it. They are withheld,
 and the plan says whether the copy has the seal. Nor can the shard's key judge the copy's age: a restore that was interrupted has moved it on.
 
+**What failed.** The tester of this fix found two holes. A local copy that had been away replaced the owner's later adopted file: it now does so only if it has
+the seal. And a silent one was passed over if the standby lacked just one volume: that now refuses too.
+
 **Left.** A local copy that is in the middle of a comparison is a mix, and is not used. What the restored owner overwrites there is set aside.
 
 **Test.** `RestoreFromCopies.TheLocalCopyGives…`, `…ASilentLocalCopy…`.

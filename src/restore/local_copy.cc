@@ -13,18 +13,27 @@ bool follows_on(const history::proto::State& copy, const ShardPlan& plan) {
          copy.image_source().lsn() >= plan.cut_position.lsn();
 }
 
+bool is_at_the_seal(const wire::Position& held, const ShardPlan& plan) {
+  const mirror::Custody& custody = plan.key.custody;
+  return custody.epoch() == plan.epoch && mirror::is_sealed(custody) && !custody.is_void() &&
+         !wire::is_later(plan.owner, custody.owner()) &&
+         held.incarnation() == custody.durable().incarnation() && held.lsn() == custody.end();
+}
+
 }  // namespace
 
 void take_from_local_copy(const ShardFacts& facts, ShardPlan& plan) {
   if (facts.standing.phase() != Standing::LOST || facts.local_copies.empty()) return;
   const auto& [node, copy] = *facts.local_copies.begin();
   if (!copy || !follows_on(*copy, plan) || !rule_holds("restore-from-the-local-copy")) return;
+  const bool has_all = is_at_the_seal(copy->image_source(), plan);
   for (config::Volume& volume : plan.volumes) {
     const std::string& name = volume.name;
     const bool is_whole = copy->whole_sizes().contains(name);
+    // The owner's own file may be later than a copy that was away.
     const bool has_own_data = std::ranges::count(facts.standing.occupied(), name) > 0;
     if (!plan.unsound.contains(name) || !copy->lives().contains(name) ||
-        (has_own_data && !is_whole)) {
+        (has_own_data && !(is_whole && has_all))) {
       continue;
     }
     plan.from_local_copy.insert(name);
@@ -40,14 +49,9 @@ void take_from_local_copy(const ShardFacts& facts, ShardPlan& plan) {
     if (copy->mixed_by().contains(name)) plan.mixed_by[name] = copy->mixed_by().at(name);
   }
   if (plan.from_local_copy.empty()) return;
-  const mirror::Custody& custody = plan.key.custody;
-  const wire::Position& held = copy->image_source();
   plan.local_copy = node;
-  plan.received = std::max(plan.received, Lsn{held.lsn()});
-  plan.local_copy_has_all = custody.epoch() == plan.epoch && mirror::is_sealed(custody) &&
-                            !custody.is_void() && !wire::is_later(plan.owner, custody.owner()) &&
-                            held.incarnation() == custody.durable().incarnation() &&
-                            held.lsn() == custody.end();
+  plan.received = std::max(plan.received, Lsn{copy->image_source().lsn()});
+  plan.local_copy_has_all = has_all;
 }
 
 }  // namespace tidemark::restore

@@ -97,6 +97,10 @@ TEST_F(RestoreFromCopies, TheLocalCopyGivesAVolumeWhoseFirstCopyHasNotCrossed) {
   adopt("box", "east-0", blank);
   for (const char* node : {"west-0", "west-1"}) group.start(node);
   replace_the_owner();
+  group.machine("east-1").kill();
+  ASSERT_THAT(error_of(restore()), HasSubstr("may have the only"));
+  group.start("east-1");
+  run_for(3s);
   ASSERT_OK(restore());
   EXPECT_THAT(plan.shards.at(0).withheld, ElementsAre("box"));
   expect_everywhere("box", "box");
@@ -106,6 +110,21 @@ TEST_F(RestoreFromCopies, TheLocalCopyGivesWhatTheStandbyHasLost) {
   lose_the_standbys_disks_and_the_owners();
   ASSERT_OK(restore());
   expect_everywhere("s0.log", "s0");
+}
+
+TEST_F(RestoreFromCopies, ALocalCopyThatWasAwayDoesNotReplaceTheOwnersFile) {
+  adopt_an_archive();
+  start_all();
+  group.machine("east-1").kill();
+  run_for(5s);
+  ASSERT_OK(write("east", "archive", later));
+  for (int i = 0; i < 40; ++i) ASSERT_OK(write("east", "s0.log", mail));
+  ASSERT_TRUE(file_on("east-0", "/archive") == later);
+  empty_the_disk_of("east-0");
+  for (const char* node : {"east-0", "east-1"}) group.start(node);
+  run_for(10s);
+  ASSERT_OK(restore());
+  EXPECT_TRUE(read("east", "archive@stale") == later);
 }
 
 TEST_F(RestoreFromCopies, ASilentLocalCopyIsNotTakenForAnEmptyOne) {
