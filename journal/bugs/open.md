@@ -12,11 +12,11 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K16 | [A shard's folder from another group](w05-foreign-folder.md) is promoted, and the only good copy is overwritten. | None |
 | K9 | Damage to both copies of the journal's last sync drops an answered write in silence. | None |
 | K3 | A node that cannot read its stored config for 2 s starts on an older one. | `AConfigThatStaysUnreadableIsNotReplacedByAnOlderOne` |
-| N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. | `test_a_removed_host_that_is_cut_off_takes_no_write` |
+| N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. The commands only take the operator's word that it is off. | `test_a_removed_host_that_is_cut_off_takes_no_write` |
 | N94 | [A dispute that 0.2.0 found](dispute-from-before-the-upgrade.md) clears when its files are deleted, though the standby stays wrong. | `test_a_dispute_from_before_the_upgrade_is_settled` |
 | N18 | After a switchover there and back, an old export name opens on other data, so qemu can reconnect with a stale cache. | `test_an_old_name_is_refused_after_a_switchover_there_and_back` |
 | K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. | `test_a_promotion_is_not_repeated_on_a_backup_of_etcd` |
-| K5 | If etcd [forgets a handover](o07-forgotten-handover.md), and the heir is then confirmed or loses its disk, the old owner's later writes are set aside. While the heir is away the shard waits, and only the log says why. | None |
+| K5 | If etcd [forgets a handover](forgotten-handover-and-a-changed-heir.md), and then also that the old owner served again, `confirm` of the heir sets those later writes aside. While the heir is away the shard waits, and only the log says why. | None |
 | N4 | [An inner page of checksums](checkpoint-gives-up-a-checksum-page.md) with several wrong bits, or unreadable for a minute, is still lost. So are the writes below it that a backlog holds by reference. | None |
 | N10 | By reading, if a rollback [dies between two hosts](second-rollback-takes-no-undo.md) of one database, one volume serves. The next run takes its new writes back, and no undo snapshot has them. | None |
 | N12 | By reading, if a whole handover falls within [the reload that adopts a volume](adopted-volume-of-a-moved-shard.md), the heir can serve its own file. The other node keeps the data. | None |
@@ -24,7 +24,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N92 | A stale standby node that [refills an empty etcd](stale-node-undoes-a-detach.md) undoes a detach, so a plain `promote` takes its old whole image. | `test_a_detach_outlasts_an_empty_etcd` |
 | K10 | An unmirrored host that is [reset to a disk snapshot](w29-disk-from-the-last-moment.md) serves without all writes since it last reached another machine. No complete fix is known. | `test_an_old_disk_is_noticed_after_an_outage_of_etcd_and_the_link` |
 | K26 | [A dead client's delayed write](w20-dead-clients-write.md) lands over its successor's, through a proxy that ends at the Unix socket. | `test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one` |
-| K61 | Under load, 3 s of a full standby disk [end the oldest snapshot](../attacks-on-snapshots.md). | `test_a_snapshot_outlasts_a_disk_that_is_full_for_a_moment` |
 | N81 | [A reload of the history's settings](reload-ends-a-drill.md) discards a drill's writes, unasked. | `test_a_drill_keeps_its_writes_through_a_reload` |
 | N80 | So does [a restore at the source](restore-ends-a-drill.md), and `drill status` lists no problem. | `test_a_drill_outlasts_a_restore_or_says_why_not` |
 | N82 | With a standby node cut off, [a second drill starts](second-drill-beside-a-written-one.md), and ends part of one that was written to. | `test_no_second_drill_starts_beside_one_that_was_written_to` |

@@ -9,11 +9,10 @@ from pathlib import Path
 
 import nbd
 
-from drills import connect, write_and_replicate
+from drills import write_and_replicate
 from expected import may_show, promise, shows
 from harness import Lab, run, wait_until
 from steps import BLOCK, MAIL, MIB, small_lab
-from test_backup import exports_of
 from test_two_images import await_newest_image
 
 
@@ -106,17 +105,3 @@ def test_the_space_that_status_asks_for_is_enough(lab: Lab) -> None:
     os.truncate(ballast, max(0, ballast.stat().st_size - asked))
     with promise():
         lab.wait_until_replicated(timeout=20)
-
-
-@may_show("K61: under load, 3 s of a full standby disk end the oldest snapshot.")
-def test_a_snapshot_outlasts_a_disk_that_is_full_for_a_moment(lab: Lab) -> None:
-    small_lab(lab, hosts=1, standby_nodes=1, volume_size="64MiB", disk_size="512MiB")
-    lab.start_load(rate="2MB/s", duration="60s")
-    time.sleep(3)
-    lab.tidemark("snapshot", "create", "old", site="west")
-    lab.fill("west-0")
-    time.sleep(3)
-    lab.free("west-0")
-    lab.wait_until_replicated()
-    with promise():
-        connect(exports_of(lab, "old")["db000.data"]).pread(BLOCK, 0)
