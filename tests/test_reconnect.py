@@ -98,10 +98,14 @@ def test_a_client_that_reconnects_never_reads_a_volume_that_a_restore_took_back(
     lab.wait_until_replicated()
     lab.tidemark("switchover", site="west", yes=True)
     lab.tidemark("switchover", site="east", yes=True)
+    third = lab.exports("east")[VOLUME]
     lab.kill("east-0")
     lab.start("east-0")
     lab.wait_for_status("east", serving=True)
-    assert lab.exports("east")[VOLUME] == second and connect(second).pread(3, 0) == b"old"
+    assert lab.exports("east")[VOLUME] == third and connect(third).pread(3, 0) == b"old"
+    for earlier in first, second:
+        with pytest.raises(nbd.Error):
+            connect(earlier)
 
 
 def test_a_promotion_renames_the_exports_and_a_restore_that_loses_nothing_does_not(lab):
@@ -178,7 +182,7 @@ volumes = [{ name = "new.data", size = "2MiB" }]
 """)
     lab.tidemark("reload", site="east")
     lab.wait_for_status("east", serving=True)
-    assert urlsplit(lab.exports("east")["new.data"]).path == "/new.data@3"
+    assert urlsplit(lab.exports("east")["new.data"]).path.startswith("/new.data@3.")
 
 
 @pytest.mark.parametrize("first, second", [("mbx000", "mbx000"), ("new", "new"), ("mbx000", "new")])
