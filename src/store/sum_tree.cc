@@ -176,7 +176,7 @@ Result<SumTree::Leaf> SumTree::heal(Sum root, std::uint64_t block) {
 // Null if the page is lost.
 Result<SumTree::Page> SumTree::restore(const Node& node) {
   const std::uint64_t offset = node.offset(node.entry.slot());
-  const auto page = std::make_shared<SumPage>();
+  auto page = std::make_shared<SumPage>();
   const Status read = file_->read(offset, bytes_of(*page));
   if (read && is_named_by(*page, node.entry)) return page;
   if (const Page cached = cache_->find(node.entry)) {
