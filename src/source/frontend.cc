@@ -234,13 +234,20 @@ std::optional<cut::Ticket> Frontend::sequence() {
   return gate_->sequence();
 }
 
+// With no mirror, only the witness can tell damage to the last sync from a torn write.
+bool Frontend::needs_witness() const {
+  return (guard_ == nullptr || !guard_->is_mirrored()) && rule_holds("witness-before-answering");
+}
+
 Lsn Frontend::answerable() const {
-  return std::min(store_->durable(), guard_ != nullptr ? guard_->answerable() : store_->head());
+  return std::min(needs_witness() ? store_->witnessed() : store_->durable(),
+                  guard_ != nullptr ? guard_->answerable() : store_->head());
 }
 
 void Frontend::on_store_progress() {
   show_what_is_vouched_for();
   for (Pending& pending : std::exchange(unleased_, {})) answer_under_lease(std::move(pending));
+  if (!pending_.empty() && needs_witness()) store_->witness_at_once(pending_.back().until);
   auto is_due = [this] { return !pending_.empty() && pending_.front().until <= answerable(); };
   // One look at the clock does for all that was due before it.
   const bool may_answer = is_due() && has_lease();

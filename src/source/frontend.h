@@ -66,6 +66,7 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   Callback<Result<T>> when_showable(const Extent& extent, Callback<Result<T>> done);
   void await_showable(const Extent& extent, Callback<Status> done);
   std::optional<cut::Ticket> sequence();
+  bool needs_witness() const;
   Lsn answerable() const;
   bool has_lease(mirror::Round round = {}) {
     return guard_ == nullptr || guard_->check_lease(round);

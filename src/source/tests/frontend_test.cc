@@ -50,6 +50,26 @@ TEST_F(FrontendTest, NeitherAPlainWriteNorAReadOfItIsAnsweredUntilItIsDurable) {
   EXPECT_EQ(answers, "flush write new");
 }
 
+// witness-before-answering
+TEST_F(FrontendTest, DamageToAWriteThatWasJustAnsweredOrShownDoesNotPassForATear) {
+  for (const bool is_shown : {false, true}) {
+    machine.restart();
+    ASSERT_TRUE(disk.remove("/shard"));
+    start(kMiB);
+    answers.clear();
+    frontend->open(kLog)->write(0, "mail", false, is_shown ? [](const Status&) {} : noted("write"));
+    sync();
+    const auto pages = disk.peek("/shard/journal")->last_synced_pages();
+    if (is_shown)
+      frontend->open(kLog)->read(0, 4, [this](const Result<Bytes>& data) { answers = *data; });
+    ASSERT_TRUE(wait_until([&] { return !answers.empty(); }));
+    frontend->close({});
+    machine.kill();
+    for (const std::uint64_t page : pages) disk.spoil_sector("/shard/journal", page * 4 * kKiB);
+    EXPECT_THAT(open_error(), testing::HasSubstr("is damaged at position"));
+  }
+}
+
 // The write's client may have died, and the reader be its successor.
 TEST_F(FrontendTest, AReadDoesNotPassAWriteThatWaitsForRoom) {
   while (store->has_room(large.size(), 64)) {
