@@ -33,12 +33,13 @@ bool may_start_on_its_file(env::Disk& disk, const Seat& seat, Follower& follower
 }
 
 Search::Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edition> done,
-               std::optional<Stored> stored)
+               std::optional<Stored> stored, bool has_damaged_one)
     : env_(env),
       seat_(seat),
       follower_(follower),
       done_(std::move(done)),
       stored_(std::move(stored)),
+      has_damaged_one_(has_damaged_one),
       timer_(env.loop.timer([this] { ask(); })) {
   ask();
 }
@@ -114,7 +115,7 @@ std::vector<std::string> Search::choose_peers() {
     std::ranges::stable_partition(nodes, [this](const std::string& node) {
       return answering_.contains(node) || lines_.is_greeting(node);
     });
-    if (!stored_) nodes.resize(std::min(nodes.size(), kPeersInEachSite));
+    if (!stored_ && !has_damaged_one_) nodes.resize(std::min(nodes.size(), kPeersInEachSite));
     peers.insert(peers.end(), nodes.begin(), nodes.end());
   }
   return peers;
@@ -131,6 +132,7 @@ Result<Edition> Search::choose() {
   std::ranges::stable_sort(found, is_later);
   if (!found.empty() && is_accepted(found.front().version())) {
     TRY(check_accepted(found.front()));
+    if (has_damaged_one_) return choose_for_damaged_one(found.front());
     return stored_ ? choose_for_missing_files(found.front()) : found.front();
   }
   Edition own = draft_of(*seat_.file);
@@ -144,6 +146,24 @@ Result<Edition> Search::choose() {
     if (check_draft(draft)) return draft;
   }
   return std::unexpected(fits.error());
+}
+
+// The one that its volumes have followed may be later than all that have been found so far.
+Result<Edition> Search::choose_for_damaged_one(const Edition& latest) const {
+  const auto fits = [this](const Edition& edition) {
+    return is_accepted(edition.version()) && check_accepted(edition) &&
+           follower_.check_disks(seat_.read(edition.text())->config);
+  };
+  if (fits(latest)) return latest;
+  if (const auto there = std::ranges::find_if(findings_.there, fits);
+      there != findings_.there.end())
+    return *there;
+  if (heard_.size() + 1 >= seat_.config.nodes.size()) return latest;
+  return fail(
+      "its stored config is damaged, and config {} does not have the volumes that its disk has. "
+      "Bring every node in reach. If you are sure that it is the current one, delete {}/config and "
+      "restart this node",
+      latest.version().serial(), seat_.self().data_dir);
 }
 
 // On the stored config, the node makes the files anew and serves those. So silence will not do.

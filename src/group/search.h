@@ -30,7 +30,7 @@ class Search {
   // The seat's file is valid, unless an edition is stored. `done` gets an accepted edition or a
   // draft, and may destroy this.
   Search(env::Env env, const Seat& seat, Follower& follower, Callback<Edition> done,
-         std::optional<Stored> stored = {});
+         std::optional<Stored> stored = {}, bool has_damaged_one = false);
 
   const Edition* stored() const { return stored_ ? &stored_->edition : nullptr; }
 
@@ -43,6 +43,7 @@ class Search {
   };
 
   void ask();
+  Result<Edition> choose_for_damaged_one(const Edition& latest) const;
   void ask_etcd(Callback<> done);
   void ask_about_outsiders(Callback<> done);
   std::vector<std::string> choose_peers();
@@ -59,6 +60,7 @@ class Search {
   Follower& follower_;
   Callback<Edition> done_;
   std::optional<Stored> stored_;
+  bool has_damaged_one_;
   Findings findings_;                // Of this round.
   std::set<std::string> heard_;      // Nodes that have sent their config, in any round.
   std::set<std::string> answering_;  // In the last round.

@@ -7,6 +7,7 @@
 #include "base/birth.h"
 #include "base/rules.h"
 #include "config/quantity.h"
+#include "env/presence.h"
 #include "group/placement.h"
 #include "history/protocol.h"
 #include "node/found_data.h"
@@ -28,9 +29,9 @@ struct LastOpened {
   std::set<VolumeId> ever_had;
 };
 
-std::map<std::string, LastOpened> read_stores(env::Disk& disk, const config::Node& self) {
+std::map<std::string, LastOpened> last_opened(const StoredShards& shards) {
   std::map<std::string, LastOpened> stores;
-  for (const auto& [name, shard] : read_stored_shards(disk, self)) {
+  for (const auto& [name, shard] : shards) {
     const auto& [superblock, state] = shard;
     stores[name].epoch = state.record().epoch().number();
     stores[name].source_site = state.record().epoch().source_site();
@@ -115,7 +116,9 @@ Status make_room_in(env::Disk& disk, const std::string& path, std::uint64_t size
 
 Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const config::Config& config,
                                                     const config::Node& self) {
-  const auto stores = read_stores(disk, self);
+  const auto shards = read_every_stored_shard(disk, self);
+  TRY(shards);
+  const auto stores = last_opened(*shards);
   std::uint64_t epoch = 0;
   for (const auto& [name, store] : stores) {
     epoch = std::max(epoch, store.epoch);
@@ -153,7 +156,7 @@ Result<std::vector<std::string>> check_last_volumes(env::Disk& disk, const confi
 std::set<std::string> find_missing_files(env::Disk& disk, const config::Config& config,
                                          const config::Node& self) {
   std::set<std::string> missing;
-  const auto stores = read_stores(disk, self);
+  const auto stores = last_opened(read_stored_shards(disk, self));
   for (const auto& [name, shard] : config.shards) {
     const std::string folder = ShardDisk::folder_of(self, name);
     if (!config.has_copy_on(name, self) || !stores.contains(name)) continue;
@@ -290,7 +293,7 @@ Status check_new_files(env::Disk& disk, const config::Config& running, const con
 Status make_room(env::Disk& disk, const config::Config& running, const config::Config& next,
                  const std::string& node, bool is_dry_run) {
   const config::Node& self = running.nodes.at(node);
-  auto stores = read_stores(disk, self);
+  auto stores = last_opened(read_stored_shards(disk, self));
   for (const auto& [name, shard] : next.shards) {
     const std::string folder = ShardDisk::folder_of(self, name);
     // The group has no record of a shard that 0.1.0 removed, so its volumes would not be new.
@@ -299,9 +302,10 @@ Status make_room(env::Disk& disk, const config::Config& running, const config::C
       return fail("{} is left from a shard that 0.1.0 removed: give the new one another name",
                   folder);
     }
-    if (!running.has_copy_on(name, self) || !next.has_copy_on(name, self) || !disk.list(folder)) {
-      continue;
-    }
+    if (!running.has_copy_on(name, self) || !next.has_copy_on(name, self)) continue;
+    const Result<bool> has_store = env::has_folder(disk, folder);
+    TRY(has_store);
+    if (!*has_store) continue;
     for (const config::Volume& volume : shard.volumes) {
       const config::Volume* old = find_volume(running, name, volume.name);
       if (old != nullptr && old->size == volume.size) continue;

@@ -16,8 +16,10 @@ struct StoredShard {
 };
 using StoredShards = std::map<std::string, StoredShard>;
 
-// Blocks. Leaves out a store that has never had a role, and one that cannot be read: that says so
-// when it is opened.
+// Both block, and leave out a store that has never had a role or is damaged: that says so when it
+// is opened. This one also leaves out what a disk's error hides.
 StoredShards read_stored_shards(env::Disk& disk, const config::Node& self);
+// This one fails instead. For a decision that a store could overturn once it can be read.
+Result<StoredShards> read_every_stored_shard(env::Disk& disk, const config::Node& self);
 
 }  // namespace tidemark::node
