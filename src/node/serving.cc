@@ -100,6 +100,7 @@ std::string Serving::bar_to_handover() const {
     if (ship::is_being_restored(volume)) return "volume " + volume.name() + " is being restored";
     if (!volume.has_whole_from()) return "volume " + volume.name() + " is in its first copy";
   }
+  if (std::string doubt = copy_.disk.mender().doubt_of_local_copy(); !doubt.empty()) return doubt;
   return volumes_->is_changing() || !state().unzeroed().empty() ? "its volumes are changing" : "";
 }
 

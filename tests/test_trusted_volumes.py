@@ -1,0 +1,45 @@
+"""After the runbook's steps for `trust-volume` and `copies-disputed`, all copies are equal."""
+
+import os
+
+from deployment import Deployment
+from harness import wait_until
+
+SIZE = 1 << 20
+VOLUME = "old.data"
+
+
+def test_a_trusted_volume_reads_the_same_after_a_move_and_a_failover(group: Deployment) -> None:
+    path, other = group.scratch / "adopted.raw", group.scratch / "other.raw"
+    folder = group.scratch / "data/east-0/shards/shard-0"
+
+    def can_hand_over() -> bool:
+        return bool(group.status("east")["shards"]["shard-0"]["can_hand_over"])
+
+    path.write_bytes(os.urandom(SIZE))
+    group.init("--adopt", VOLUME, SIZE, group.hosts["east"][0], path)
+    group.start()
+    wait_until(can_hand_over, "its local copy")
+    for _ in range(20):  # So that the journal no longer has the volume's first copy.
+        group.connect("east", "db000.log").pwrite(os.urandom(SIZE), 0)
+    group.wait_until_replicated()
+    group.processes["east-0"].terminate()
+    group.processes["east-0"].wait()
+    other.write_bytes(trusted := os.urandom(SIZE))
+    other.replace(path)
+    (folder / f"trust-volume-{VOLUME}").touch()
+    group.start_node("east-0")
+    wait_until(lambda: list(folder.glob("disputed/*.east-[12].*")), "a dispute with the local copy")
+    wait_until(lambda: group.status("east")["disputed_files"], "its report")
+    refused = group.tidemark("move", "east-0", site="east", yes=True, check=False)
+    assert refused.returncode != 0 and "disputed" in refused.stdout + refused.stderr
+
+    for file in folder.glob("disputed/*"):
+        file.unlink()
+    wait_until(can_hand_over, "the dispute to be settled")
+    group.tidemark("move", "east-0", site="east", yes=True)
+    assert group.connect("east", VOLUME).pread(SIZE, 0) == trusted
+    group.wait_until_replicated()
+    group.kill("east")
+    group.tidemark("promote", site="west", yes=True)
+    assert group.connect("west", VOLUME).pread(SIZE, 0) == trusted
