@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -136,6 +137,103 @@ def test_a_trials_folder_with_no_stamp_is_not_taken_while_the_nodes_are_silent(m
     strip_stamps(folder)
     lab.start("west")
     lab.wait_for_status("west", promotable=True)
+
+
+def test_one_shard_of_a_trial_is_not_taken_in_any_role(make_lab: Callable[[], Lab]) -> None:
+    trial, lab = make_lab(), make_lab()
+    trial.up(hosts=1, standby_nodes=1, volume_size="4MiB")
+    trial.connect("east", "db000.log").pwrite(b"trial", 0)
+    trial.wait_until_replicated()
+    trial.stop("all")
+    lab.up(hosts=1, standby_nodes=1, volume_size="4MiB")
+    lab.connect("east", "db000.log").pwrite(b"mail", 0)
+    lab.wait_until_replicated()
+    for node, is_deposed in ("west-0", False), ("east-0", False), ("east-0", True):
+        lab.kill(node)
+        if is_deposed:
+            lab.promote()
+        shard = lab.dir / "data" / node / "shards/mbx000"
+        theirs = trial.dir / "data" / node / "shards/mbx000"
+        own = shard.rename(lab.scratch / "own")
+        theirs.rename(shard)
+        superblock = (shard / "superblock").read_bytes()
+        logged = len(lab.log(node))
+        lab.start(node, check=False)
+        wait_until(lambda: "folder of another group" in lab.log(node)[logged:], "a refusal")
+        wait_until(lambda: lab.members()[node]["state"] != "running", f"{node} to end")
+
+        # As 0.2.0 left it, and as a trial under the same authority would.
+        stamp = (shard / "owner").rename(lab.scratch / "stamp")
+        other = "east-0" if node == "west-0" else "west-0"
+        for has_stamp in False, True:
+            if has_stamp:
+                shutil.copy(lab.dir / "data" / other / "shards/mbx000/owner", shard)
+            logged = len(lab.log(node))
+            lab.start(node, check=False)
+            wait_until(lambda: "mbx000 has no sound stamp" in lab.log(node)[logged:], "it to wait")
+            lab.kill(node)
+        assert (shard / "superblock").read_bytes() == superblock
+        stamp.rename(shard / "owner")
+        shard.rename(theirs)
+        own.rename(shard)
+        if not is_deposed:
+            (shard / "owner").unlink()  # The group knows its own.
+            lab.start(node)
+            lab.wait_until_replicated()
+            assert (shard / "owner").exists()
+    assert lab.connect("west", "db000.log").pread(4, 0) == b"mail"
+
+
+def test_the_good_copy_outlasts_a_trials_shard_that_was_trusted(
+        make_lab: Callable[[], Lab]) -> None:
+    lab, trial = make_lab(), make_lab()
+    trial.up(hosts=1, volume_size="4MiB")
+    trial.connect("east", "db000.log").pwrite(os.urandom(4096), 0)
+    lab.up(hosts=1, volume_size="4MiB")
+    lab.connect("east", "db000.log").pwrite(mail := os.urandom(4096), 0)
+    lab.wait_until_replicated()
+    lab.wait_until_on_every_copy()
+    lab.kill("east")
+    last_cut = lab.status("west")["committed_cut"]
+    lab.stop("west-0")
+    wait_until(lambda: trial.status("west")["committed_cut"] > last_cut + 50, "more cuts")
+    trial.stop("west-0")
+    trial.kill("all")
+    shard = lab.dir / "data/west-0/shards/mbx000"
+    shutil.rmtree(shard)
+    (trial.dir / "data/west-0/shards/mbx000").rename(shard)
+    (shard / "owner").unlink(missing_ok=True)
+    (lab.dir / "data/west-0/trust-this-folder").touch()
+    lab.start("west-0")
+    wait_until(lambda: lab.status("west")["committed_cut"] > last_cut + 20, "the trial's cut")
+    lab.promote()
+    good = lab.volume_file("west-1", "mbx000", "db000.log")
+    wait_until(lambda: not good.read_bytes().startswith(mail), "the good copy to be overwritten")
+    assert any(mail in kept.read_bytes() for kept in good.parents[1].glob("salvage/*/db000.log*"))
+
+
+def test_a_trial_under_the_same_authority_is_not_taken(lab: Lab) -> None:
+    lab.up(hosts=1, standby_nodes=1, volume_size="4MiB")
+    lab.wait_until_replicated()
+    lab.promote()
+    lab.kill("all")
+    folder = lab.dir / "data/west-0"
+    trials = folder.rename(lab.scratch / "trial")
+    folder.mkdir(mode=0o700)
+    lab.wipe("all")
+    lab.start("all")
+    lab.wait()
+    lab.kill("west-0")
+    own = folder.rename(lab.scratch / "own")
+    trials.rename(folder)
+    lab.start("west-0", check=False)
+    wait_until(lambda: "may be another group's" in lab.log("west-0"), "it to wait", 30)
+    lab.kill("west-0")
+    shutil.rmtree(folder)
+    own.rename(folder)
+    lab.start("west-0")
+    lab.connect("east", "db000.log").pwrite(b"mail", 0)
+    lab.wait_until_replicated()
 
 
 def test_the_operator_vouches_for_a_folder_that_nobody_knows(lab):

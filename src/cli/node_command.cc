@@ -6,6 +6,7 @@
 
 #include "cli/client_log.h"
 #include "cli/command.h"
+#include "cli/folder_claim.h"
 #include "cli/twin.h"
 #include "config/load.h"
 #include "env/copied_folder.h"
@@ -13,7 +14,6 @@
 #include "map/desk.h"
 #include "nbd/server.h"
 #include "node/export_names.h"
-#include "node/provenance.h"
 #include "os/cores.h"
 #include "os/folder_lock.h"
 #include "os/held_disk.h"
@@ -61,30 +61,6 @@ bool is_standby(const node::Node& node, const std::string& site) {
   return wire::role_of(node.record(), site) == wire::Role::kStandby;
 }
 
-// Waits until shards with no sound stamp are known to be the group's.
-Status claim_folder(Session& session, const group::Seat& seat, const setup::Stamps& stamps) {
-  using setup::Stamp;
-  const env::Env world = session.env();
-  const config::Node& self = seat.self();
-  if (stamps.of_shards != Stamp::kOwn && seat.config.replicate) {
-    // An operator deletes both when the authority is replaced.
-    const bool had_stamp =
-        stamps.of_shards == Stamp::kDamaged ||
-        (stamps.of_folder == Stamp::kMissing && group::load_edition(world.disk, self.data_dir));
-    std::optional<node::Provenance> provenance;
-    session.await<bool>([&](auto done) {
-      provenance.emplace(world, seat.config, self, had_stamp, [done] { done(true); });
-    });
-  }
-  if (stamps.of_folder == Stamp::kDamaged || stamps.of_shards == Stamp::kDamaged) {
-    world.log.warn("a stamp of {} was damaged, and is written anew", self.data_dir);
-  }
-  const Status stamped = setup::stamp(seat.config, self);
-  // A full disk must not keep a standby from starting.
-  if (!stamped) return stamped.error().code == ENOSPC ? Status{} : stamped;
-  return world.disk.remove(self.data_dir + "/" + node::kTrustedFolder);
-}
-
 Status run_node(const NodeOptions& options) {
   // Batches and large requests come and go many times a second; mapping each anew costs more.
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
@@ -109,7 +85,8 @@ Status run_node(const NodeOptions& options) {
   os::HeldDisk disk(runtime.disk(), *lock, self.data_dir);
   const env::Env world{runtime.clock(),   runtime.loop(),     disk,
                        runtime.network(), session.env().etcd, log};
-  TRY(claim_folder(session, *seat, *stamps));
+  node::FolderRoll roll(world, self.name);
+  TRY(claim_folder(session, *seat, *stamps, roll));
   const auto bundled = setup::KeyRing::read_bundle(seat->config.tls_dir);
   TRY(bundled);
   TRY(session.key_ring().keep_in(disk, self.data_dir, *bundled));

@@ -7,6 +7,7 @@
 #include "group/placement.h"
 #include "mirror/etcd_note.h"
 #include "mirror/notebook.h"
+#include "node/shard_disk.h"
 #include "site/stored_record.h"
 #include "wire/warrant.h"
 
@@ -27,24 +28,38 @@ auto rank(const wire::Epoch& epoch) { return std::pair(epoch.number(), epoch.bal
 }  // namespace
 
 Provenance::Provenance(env::Env env, const config::Config& config, const config::Node& self,
-                       bool had_stamp, Callback<> done)
+                       Question question, Callback<> done)
     : env_(env),
       config_(config),
       self_(self),
-      had_stamp_(had_stamp),
+      question_(std::move(question)),
       done_(std::move(done)),
-      shards_(read_stored_shards(env.disk, self)),
       ask_timer_(env.loop.timer([this] { ask(); })),
       end_timer_(env.loop.timer([this] { conclude(); })) {
-  for (const auto& [name, shard] : shards_) wire::raise(record_, shard.state.record());
   ask();
+}
+
+Status Provenance::read_shards() {
+  auto all = read_every_stored_shard(env_.disk, self_);
+  TRY(all);
+  shards_ = std::move(*all);
+  if (!question_.shard.empty())
+    std::erase_if(shards_, [&](const auto& one) { return one.first != question_.shard; });
+  record_.Clear();
+  for (const auto& [name, shard] : shards_) wire::raise(record_, shard.state.record());
+  return {};
 }
 
 void Provenance::ask() {
   findings_ = {};
   const auto files = env_.disk.list(self_.data_dir).value_or(std::vector<std::string>{});
-  if (shards_.empty() || std::ranges::count(files, kTrustedFolder) > 0 ||
-      wire::check_warrant(env_.network, record_.epoch())) {
+  if (std::ranges::count(files, kTrustedFolder) > 0) return vouch();
+  if (const Status read = read_shards(); !read) {
+    findings_.objection = read.error().message;
+    return end_timer_->set(0ns);
+  }
+  if (shards_.empty() ||
+      (question_.doubt != Doubt::kStranger && wire::check_warrant(env_.network, record_.epoch()))) {
     return vouch();
   }
 
@@ -172,11 +187,14 @@ void Provenance::vouch() {
 }
 
 std::string Provenance::reason_to_wait() const {
-  if (findings_.is_vouched_for || findings_.is_outdated) return "";
+  const bool is_stranger = question_.doubt == Doubt::kStranger;
+  const bool had_stamp = question_.doubt == Doubt::kLostItsStamp;
+  if (findings_.is_vouched_for || (findings_.is_outdated && !is_stranger)) return "";
   if (!findings_.objection.empty()) return findings_.objection;
-  if (findings_.is_group_upgraded && !had_stamp_) return "nobody who answers knows its shards";
+  if (is_stranger) return "nobody who answers knows it";
+  if (findings_.is_group_upgraded && !had_stamp) return "nobody who answers knows its shards";
   // Those who would know it may only be slow.
-  if (!had_stamp_ && record_.committed().number() != 0) {
+  if (!had_stamp && record_.committed().number() != 0) {
     if (findings_.has_site_committed) return "nobody who answers knows its committed cut";
     if (!findings_.has_etcd_answered) return "neither etcd nor a node that knows it answers";
   }
@@ -193,10 +211,12 @@ void Provenance::conclude() {
   if (reason.empty()) return std::exchange(done_, {})();
   if (std::exchange(logged_, reason) != reason) {
     env_.log.error(
-        "waits, as {0} has no sound stamp and may be another group's folder or an old copy: {1}. "
+        "waits, as {4} has no sound stamp of this node and may be another group's folder or an old "
+        "copy: {1}. "
         "Give {2} its own folder, or an empty one. If you are sure of this one, make the file "
         "{0}/{3}",
-        self_.data_dir, reason, self_.name, kTrustedFolder);
+        self_.data_dir, reason, self_.name, kTrustedFolder,
+        question_.shard.empty() ? self_.data_dir : ShardDisk::folder_of(self_, question_.shard));
   }
   ask_timer_->set(kRetryDelay);
 }

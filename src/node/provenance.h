@@ -1,4 +1,4 @@
-// Finds out whether shards with no stamp, as 0.1.0 left them, are this group's. A trial's can have
+// Finds out whether shards that lack this folder's stamp are this group's. A trial's can have
 // all the same names, but not the random ids of its runs and cuts, nor its promotions. The node
 // must not act on such a folder before this ends: its epoch, its commit and its notes would spread.
 //
@@ -6,8 +6,11 @@
 //
 //   the evidence                                                               | the folder
 //   ---------------------------------------------------------------------------|-----------
-//   the operator vouches for it, or signed its epoch                           | is taken
+//   the operator vouches for it                                                | is taken
+//   its disk cannot be read                                                    | waits
 //   someone knows its promotion, its committed cut or one of its runs          | is taken
+//   it is a stranger                                                           | waits
+//   the operator signed its epoch                                              | is taken
 //   the group is in a later epoch, in which it can only be an old disk         | is taken
 //   someone is in an earlier epoch, or knows other runs or only earlier cuts   | waits
 //   it missed the group's upgrade                                              | waits
@@ -28,10 +31,20 @@ inline constexpr const char* kTrustedFolder = "trust-this-folder";
 
 class Provenance {
  public:
-  // `config` must outlive it. `had_stamp`: a release that stamps folders has run on these shards.
-  // Reads the disk, which blocks. `done` runs from the loop, once the folder may be taken.
-  Provenance(env::Env env, const config::Config& config, const config::Node& self, bool had_stamp,
-             Callback<> done);
+  enum class Doubt : std::uint8_t {
+    kNeverStamped,  // As 0.1.0 left it.
+    kLostItsStamp,  // A release that stamps folders has run on it.
+    kStranger,      // It came from elsewhere, perhaps from a trial under the same authority.
+  };
+  struct Question {
+    Doubt doubt{};
+    std::string shard;  // Empty: all, of which any one vouches for the others.
+  };
+
+  // `config` must outlive it. Reads the disk, which blocks. `done` runs from the loop, once the
+  // folder may be taken.
+  Provenance(env::Env env, const config::Config& config, const config::Node& self,
+             Question question, Callback<> done);
 
  private:
   struct Findings {
@@ -44,6 +57,7 @@ class Provenance {
     std::string objection;
   };
 
+  Status read_shards();
   void ask();
   void ask_etcd(Callback<> done);
   void ask_notebook(const std::string& node, const std::string& shard, Callback<> done);
@@ -57,7 +71,7 @@ class Provenance {
   env::Env env_;
   const config::Config& config_;
   const config::Node& self_;
-  bool had_stamp_;
+  Question question_;
   Callback<> done_;
   StoredShards shards_;
   wire::SiteRecord record_;  // The highest of theirs.

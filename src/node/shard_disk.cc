@@ -2,10 +2,12 @@
 
 #include <filesystem>
 
+#include "env/presence.h"
 #include "node/found_data.h"
 #include "node/layouts.h"
 #include "restore/protocol.h"
 #include "restore/waiting_room.h"
+#include "store/stamp.h"
 #include "store/superblock.h"
 #include "wire/record.h"
 
@@ -64,7 +66,8 @@ void ShardDisk::follow_config(const config::Node& node) {
   has_had_role_ = true;
 }
 
-bool ShardDisk::exists() const { return env_.disk.list(folder_).has_value(); }
+// If the disk does not say, opening it reports why.
+bool ShardDisk::exists() const { return env::has_folder(env_.disk, folder_).value_or(true); }
 
 env::Env ShardDisk::store_env() {
   return {env_.clock, workers_.emplace(env_.loop), env_.disk, env_.network, env_.etcd, env_.log};
@@ -72,6 +75,7 @@ env::Env ShardDisk::store_env() {
 
 Result<ShardDisk::Opened> ShardDisk::open_files(env::Env env, const store::Options& options) {
   TRY(check_new_sizes(env.disk, options));
+  TRY(store::claim(env.disk, options.folder));
   auto recovered = store::Store::recover(env, options);
   TRY(recovered);
   auto origins = history::read_origins(env.disk, options.folder);

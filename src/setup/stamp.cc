@@ -1,20 +1,20 @@
 #include "setup/stamp.h"
 
 #include <fmt/ranges.h>
-#include <xxhash.h>
 
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <random>
 
+#include "env/faults.h"
 #include "env/whole_file.h"
 #include "os/disk.h"
 #include "pki/authority.h"
+#include "store/stamp.h"
 
 namespace tidemark::setup {
 namespace {
-
-constexpr std::uint64_t kMostBytes = 64 * kKiB;
 
 constexpr std::size_t kKeyDigits = 64;
 constexpr std::size_t kMostSpoiltDigits = 32;  // Two keys agree in some four digits.
@@ -28,13 +28,9 @@ std::string first_line(const config::Config& config, const config::Node& node) {
   return fmt::format("node {} of group {}", node.name, config.group);
 }
 
-std::string last_line(std::string_view rest) {
-  return fmt::format("sum {:016x}\n", XXH3_64bits(rest.data(), rest.size()));
-}
-
 Result<Bytes> read_stamp(const std::string& path) {
   os::Disk disk;
-  return env::read_file(disk, path, kMostBytes);
+  return store::read_stamp(disk, path);
 }
 
 bool is_nearly(std::string_view found, std::string_view key) {
@@ -47,7 +43,7 @@ bool is_nearly(std::string_view found, std::string_view key) {
 bool is_intact(std::string_view text, const std::set<std::string>& keys) {
   if (!text.starts_with("node ") || !text.ends_with('\n')) return false;
   if (const std::size_t sum = text.find("\nsum "); sum != std::string_view::npos) {
-    return text.substr(sum + 1) == last_line(text.substr(0, sum + 1));
+    return text.substr(sum + 1) == store::last_line_of_stamp(text.substr(0, sum + 1));
   }
   const std::string_view owner = text.substr(0, text.find('\n'));
   text.remove_prefix(owner.size() + 1);
@@ -62,6 +58,10 @@ bool is_intact(std::string_view text, const std::set<std::string>& keys) {
     }
   }
   return true;
+}
+
+bool names_any(std::string_view text, const std::set<std::string>& keys) {
+  return std::ranges::any_of(keys, [&](const auto& key) { return text.contains(key); });
 }
 
 Result<Stamp> check_one(const config::Config& config, const config::Node& node,
@@ -79,13 +79,62 @@ Result<Stamp> check_one(const config::Config& config, const config::Node& node,
     return fail("{} is the folder of {:?}: give {} its own folder, or an empty one", folder, owner,
                 node.name);
   }
-  if (std::ranges::any_of(*keys, [&](const auto& key) { return text->contains(key); })) {
-    return Stamp::kOwn;
-  }
+  if (names_any(*text, *keys)) return Stamp::kOwn;
   return fail(
       "{} is the folder of another group of this name, with another authority: give {} its own "
       "folder, or an empty one. Only if you have replaced this group's authority, delete {}",
       folder, node.name, fmt::join(paths_of(node), " and "));
+}
+
+std::string pattern_path(const config::Node& node) {
+  return fmt::format("{}/shards/{}", node.data_dir, store::kStampPattern);
+}
+
+// The folders by shard. One with no superblock holds only files that an operator has put there.
+Result<std::map<std::string, std::string>> list_stores(const config::Node& node) {
+  os::Disk disk;
+  std::map<std::string, std::string> stores;
+  const auto names = disk.list(node.data_dir + "/shards");
+  if (!names && names.error().code == ENOENT) return stores;
+  TRY(names);
+  for (const std::string& name : *names) {
+    const std::string folder = fmt::format("{}/shards/{}", node.data_dir, name);
+    // One that cannot be listed cannot be opened either, and store::claim() guards it from then on.
+    const auto files = disk.list(folder);
+    if (files && std::ranges::count(*files, "superblock") > 0) stores[name] = folder;
+  }
+  return stores;
+}
+
+Status check_stores(Stamps& stamps, const config::Config& config, const config::Node& node) {
+  const auto stores = list_stores(node);
+  TRY(stores);
+  const auto pattern = read_stamp(pattern_path(node));
+  const bool has_pattern = pattern || pattern.error().code != ENOENT;
+  stamps.folder_id = store::folder_id_in(pattern.value_or(""));
+  std::map<std::string, Stamp>& others = stamps.of_other_stores;
+  for (const auto& [shard, folder] : *stores) {
+    const std::string path = folder + "/" + store::kStamp;
+    const auto text = read_stamp(path);
+    if (!text) {
+      // Earlier releases left neither.
+      if (has_pattern || text.error().code != ENOENT) others[shard] = Stamp::kMissing;
+      continue;
+    }
+    const std::string id = store::folder_id_in(*text);
+    if (id.empty()) others[shard] = Stamp::kDamaged;
+    if (id.empty() || id == stamps.folder_id) continue;
+    const auto keys = pki::authority_fingerprints(config.tls_dir);
+    TRY(keys);
+    if (!names_any(*text, *keys)) {
+      return fail(
+          "{} is a shard's folder of another group, with another authority: give {} its own, "
+          "or move it away. Only if you have replaced this group's authority, delete {}",
+          folder, node.name, path);
+    }
+    others[shard] = Stamp::kMissing;
+  }
+  return {};
 }
 
 }  // namespace
@@ -96,20 +145,35 @@ Result<Stamps> check_stamp(const config::Config& config, const config::Node& nod
   TRY(of_folder);
   const auto of_shards = check_one(config, node, shards);
   TRY(of_shards);
-  return Stamps{*of_folder, *of_shards};
+  Stamps stamps{*of_folder, *of_shards};
+  TRY(check_stores(stamps, config, node));
+  return stamps;
 }
 
-Status stamp(const config::Config& config, const config::Node& node) {
+Result<std::string> stamp(const config::Config& config, const config::Node& node) {
   const auto keys = pki::authority_fingerprints(config.tls_dir);
   TRY(keys);
-  std::string text = fmt::format("{}\n{}\n", first_line(config, node), fmt::join(*keys, "\n"));
-  text += last_line(text);
+  const std::string owner =
+      fmt::format("{}\n{}\n", first_line(config, node), fmt::join(*keys, "\n"));
   os::Disk disk;
+  const auto put = [&](const std::string& path, const std::string& text) {
+    return read_stamp(path) == text ? Status{} : env::replace_file(disk, path, text);
+  };
   TRY(disk.make_folders(node.data_dir + "/shards"));
-  for (const std::string& path : paths_of(node)) {
-    if (read_stamp(path).value_or("") != text) TRY(env::replace_file(disk, path, text));
+  for (const std::string& path : paths_of(node))
+    TRY(put(path, owner + store::last_line_of_stamp(owner)));
+
+  std::string id = store::folder_id_in(read_stamp(pattern_path(node)).value_or(""));
+  if (std::random_device random; id.empty()) id = fmt::format("{:08x}{:08x}", random(), random());
+  const std::string pattern = store::make_stamp(owner, id);
+  TRY(put(pattern_path(node), pattern));
+  const auto stores = list_stores(node);
+  TRY(stores);
+  for (const auto& [shard, folder] : *stores) {
+    // A shard whose disk fails stops by itself, and must not keep the others from starting.
+    std::ignore = put(folder + "/" + store::kStamp, pattern);
   }
-  return {};
+  return id;
 }
 
 }  // namespace tidemark::setup

@@ -1,0 +1,30 @@
+# One shard's folder from another group was promoted, and the good copy overwritten
+
+**Who found it.** [W5](w05-foreign-folder.md) listed it as not caught. The tester of known bugs showed that it loses data.
+
+**How it showed.** With the source lost, one standby node got a shard's folder from a trial with the same names and more cuts. `promote`
+served the trial's data. Eight seconds later the other copy, the only good one, had been overwritten, with no salvage.
+
+**Cause.** Only the data folder and `shards` had stamps, and all inside was believed. The good copy took itself for an ancestor
+of the promoted image because its cut had a lower number.
+
+**Fix.**
+
+- Each store has a stamp, with a random id of its data folder. A node checks them all before it acts on any, whatever their role.
+  One of another authority is refused. One with another id or with none must be known to etcd or another node by a random id
+  of its own. A signed epoch does not count there, since a trial may share the authority, and no shard vouches for another.
+- etcd lists the ids of the folders that each node has run on. That catches the whole folder of a trial under the same authority.
+- A copy whose cut is of another term than the promoted one sets aside what is overwritten.
+
+**Not chosen.** A random id in the group's first config. Every node must be able to work that config out for itself, and an etcd that goes back
+while the group is founded would give one group two ids.
+
+**Cost.** A start waits up to a second for a silent etcd. A shard's folder that is copied from another node, or from a backup of 0.2.0,
+may need `trust-this-folder`. A copy that lagged across a change of the source's leader sets blocks aside without need.
+
+**What is left.** Folders of earlier releases have no id, and must open. So a shard that was copied in before the upgrade passes, as does
+a folder of 0.1.0 beside an empty etcd: a site that was restored from a backup looks just the same. The whole folder of a trial under the same
+authority passes if etcd is silent or empty at the start. In each case the other copy keeps the group's data.
+
+**Tests.** In `test_folders.py`: `test_one_shard_of_a_trial_is_not_taken_in_any_role`, `test_a_trial_under_the_same_authority_is_not_taken` and
+`test_the_good_copy_outlasts_a_trials_shard_that_was_trusted`.

@@ -1,0 +1,58 @@
+#include "cli/folder_claim.h"
+
+#include "node/provenance.h"
+
+namespace tidemark::cli {
+namespace {
+
+using Doubt = node::Provenance::Doubt;
+using Question = node::Provenance::Question;
+using setup::Stamp;
+
+std::vector<Question> open_questions(Session& session, const config::Node& self,
+                                     const setup::Stamps& stamps, node::FolderRoll& roll) {
+  std::vector<Question> questions;
+  if (stamps.of_shards != Stamp::kOwn) {
+    // An operator deletes both when the authority is replaced.
+    const bool had_stamp = stamps.of_shards == Stamp::kDamaged ||
+                           (stamps.of_folder == Stamp::kMissing &&
+                            group::load_edition(session.env().disk, self.data_dir));
+    questions.push_back({had_stamp ? Doubt::kLostItsStamp : Doubt::kNeverStamped});
+  }
+  if (!stamps.folder_id.empty() &&
+      session.await<bool>([&](auto done) { roll.lacks(stamps.folder_id, done); })) {
+    questions.push_back({Doubt::kStranger});
+  }
+  for (const auto& [shard, stamp] : stamps.of_other_stores) {
+    questions.push_back(
+        {stamp == Stamp::kDamaged ? Doubt::kLostItsStamp : Doubt::kStranger, shard});
+  }
+  return questions;
+}
+
+}  // namespace
+
+Status claim_folder(Session& session, const group::Seat& seat, const setup::Stamps& stamps,
+                    node::FolderRoll& roll) {
+  const env::Env world = session.env();
+  const config::Node& self = seat.self();
+  const auto questions =
+      seat.config.replicate ? open_questions(session, self, stamps, roll) : std::vector<Question>();
+  for (const Question& question : questions) {
+    std::optional<node::Provenance> provenance;
+    session.await<bool>([&](auto done) {
+      provenance.emplace(world, seat.config, self, question, [done] { done(true); });
+    });
+  }
+  if (stamps.of_folder == Stamp::kDamaged || stamps.of_shards == Stamp::kDamaged) {
+    world.log.warn("a stamp of {} was damaged, and is written anew", self.data_dir);
+  }
+  const Result<std::string> id = setup::stamp(seat.config, self);
+  // A full disk must not keep a standby from starting.
+  if (!id && id.error().code == ENOSPC) return {};
+  TRY(id);
+  if (seat.config.replicate) roll.enrol(*id, stamps.folder_id.empty() || !questions.empty());
+  return world.disk.remove(self.data_dir + "/" + node::kTrustedFolder);
+}
+
+}  // namespace tidemark::cli
