@@ -8,13 +8,14 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N71 | After `trust-volume`, the local copy keeps the old content and counts as current, so a move serves a mix. | `test_a_trusted_volume_reads_the_same_after_a_move` |
+| N71 | After `trust-volume`, [a move before the dispute is settled](trusted-volume-goes-back-at-a-move.md) serves the local copy's old content. | `test_a_trusted_volume_reads_the_same_after_a_move` |
 | K16 | [A shard's folder from another group](w05-foreign-folder.md) is promoted, and the only good copy is overwritten. | None |
 | K9 | Damage to both copies of the journal's last sync drops an answered write in silence. | None |
 | K3 | A node that cannot read its stored config for 2 s starts on an older one. | `AConfigThatStaysUnreadableIsNotReplacedByAnOlderOne` |
 | N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. The commands only take the operator's word that it is off. | `test_a_removed_host_that_is_cut_off_takes_no_write` |
 | N94 | [A dispute that 0.2.0 found](dispute-from-before-the-upgrade.md) clears when its files are deleted, though the standby stays wrong. | `test_a_dispute_from_before_the_upgrade_is_settled` |
 | N18 | After a switchover there and back, an old export name opens on other data, so qemu can reconnect with a stale cache. | `test_an_old_name_is_refused_after_a_switchover_there_and_back` |
+| K6 | A promotion that [overrules another](overruling-keeps-the-names.md) without knowing it gives up that one's writes, and keeps its export names. | None |
 | K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. | `test_a_promotion_is_not_repeated_on_a_backup_of_etcd` |
 | K5 | If etcd [forgets a handover](forgotten-handover-and-a-changed-heir.md), and then also that the old owner served again, `confirm` of the heir sets those later writes aside. While the heir is away the shard waits, and only the log says why. | None |
 | N4 | [An inner page of checksums](checkpoint-gives-up-a-checksum-page.md) with several wrong bits, or unreadable for a minute, is still lost. So are the writes below it that a backlog holds by reference. | None |
@@ -39,6 +40,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N60 | PostgreSQL on nbdfuse was damaged in 3 of 3 runs when its log's host lost power and its data's host ran on. With `restart_after_crash = off`, in 0 of 12. It may replay log from its cache. Mapped devices were not tried. | None |
 | N68 | On 0.2.0, 13 of 3,000 seeds fail `--with moves`, and none is traced. In six an old owner answers after the new one, in 91002233 by 3.5 s. 91001221 loses a change that was shown. | None: seeds move with the code |
 | N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. Neither is traced. | None: seeds move with the code |
+| N96 | With a fix for K9 that is not merged, a seed with moves aborts in `store/applier.cc`. It is not traced, and may not need that fix. | None |
 | K12 | By reading, a `switchover --cancel` that [stalls](w06-stalled-switchover.md) can let writes go on in a later switchover, which loses them and says so only afterwards. | None |
 | N62 | By reading, `attach`, `detach`, `quiesce` and `freeze` name no epoch, so a stalled `attach` can serve content that nobody saw. | None |
 | N63 | By reading: a rollback can name the wrong undo snapshot; a point can pass for whole though it lacks a removed volume, or held a withheld mix; a carry-back can follow a null pointer after SIGTERM. | None |
@@ -117,7 +119,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N90 | One full or hung standby disk makes [a good backup exit 1](sick-copy-fails-a-good-backup.md). | `test_a_backup_that_is_whole_exits_with_0` |
 | N83 | [A promoted site cannot roll back](promoted-site-cannot-roll-back.md) a served database until the rejoin. | `test_a_promoted_site_rolls_back_to_its_own_snapshot` |
 | N45 | `rejoin` waits for ever once its site is the source. By reading, one starting shard silences its node's orders. | `test_a_rejoin_ends_when_its_site_is_promoted` |
-| N29 | A drill and `snapshot exports` prefer a shard's home even if [its disk hangs](hung-standby-disk-hangs-going-back.md). | None |
+| N29 | Despite [its fix](hung-standby-disk-hangs-going-back.md), one hung standby disk held `promote --at` and `rollback` for over 30 s. Whether they end later is not known. A drill and `snapshot exports` prefer a hung home too. | `test_going_back_does_without_a_hung_standby_disk` |
 | N8 | If the standby has no image, `restore` [does not use a local copy](restore-blanks-a-local-copy.md) that is in the middle of a comparison. What it overwrites there is set aside. | None |
 | K8 | In an interrupted rollback, a shard that has finished lets the target snapshot expire while another still needs it. | None |
 | N32 | A lossy `restore` is [refused during a rollback](rollback-meets-restore-and-reload.md) on a shard that it must take back too. | None |
@@ -163,6 +165,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N86 | After a growth or a trim, [an incremental backup](incremental-backup-reads-holes.md) reads all the empty space. | `test_an_incremental_backup_is_no_slower_than_a_full_one` |
 | K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
+| K11 | An old owner that was [frozen with its clocks](frozen-owner-answers-stale-reads.md) can still answer a flush, though no read. | None |
 | K60 | By reading, [a rollback's room](../rollback.md) is judged before the engines have stopped, and is not set aside. If the disk fills, the standby waits. | None |
 | K64 | In the simulator, a config [overtakes a slow `reload`](reload-leaves-a-copy-behind.md), and leaves a copy behind for a second. Just after a lossy restore, `exports` may give a refused name. | None |
 | K65 | A source node ignores cores that its cpuset gains, and leaves a narrower `taskset`. | None |

@@ -21,12 +21,6 @@ def wait_until_all_is_well(group: Deployment) -> None:
         wait_until(lambda: group.tidemark("status", "--check", site=site), f"{site} to be well")
 
 
-def end_the_dispute(group: Deployment) -> None:
-    for file in group.scratch.glob("data/*/shards/*/disputed/*"):
-        file.unlink()
-    wait_until_all_is_well(group)
-
-
 def trust_another_file(group: Deployment) -> None:
     """The operator replaces an adopted file, and does as `status` then says."""
     path, other = group.scratch / "adopted.raw", group.scratch / "other.raw"
@@ -48,11 +42,9 @@ def trust_another_file(group: Deployment) -> None:
         "trust-volume")[2], "the comparison to end")
 
 
-@may_show("N71: after trust-volume, the local copy keeps the old content and counts as current.")
+@may_show("N71: after trust-volume, a move can serve the local copy's old content.")
 def test_a_trusted_volume_reads_the_same_after_a_move(group: Deployment) -> None:
     trust_another_file(group)
-    group.tidemark("verify", site="west", repair=True, trust_source=True, yes=True)
-    end_the_dispute(group)
     wait_until(lambda: group.tidemark("move", "east-0", site="east", yes=True), "the move")
     is_the_same = group.connect("east", VOLUME).pread(MIB, 0) == SECOND
     with promise():
