@@ -8,14 +8,10 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N71 | After `trust-volume`, [a move before the dispute is settled](trusted-volume-goes-back-at-a-move.md) serves the local copy's old content. | `test_a_trusted_volume_reads_the_same_after_a_move` |
-| K16 | [A shard's folder from another group](w05-foreign-folder.md) is promoted, and the only good copy is overwritten. | None |
-| K9 | Damage to both copies of the journal's last sync drops an answered write in silence. | None |
-| K3 | A node that cannot read its stored config for 2 s starts on an older one. | `AConfigThatStaysUnreadableIsNotReplacedByAnOlderOne` |
 | N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. The commands only take the operator's word that it is off. | `test_a_removed_host_that_is_cut_off_takes_no_write` |
 | N94 | [A dispute that 0.2.0 found](dispute-from-before-the-upgrade.md) clears when its files are deleted, though the standby stays wrong. | `test_a_dispute_from_before_the_upgrade_is_settled` |
-| N18 | After a switchover there and back, an old export name opens on other data, so qemu can reconnect with a stale cache. | `test_an_old_name_is_refused_after_a_switchover_there_and_back` |
-| K6 | A promotion that [overrules another](overruling-keeps-the-names.md) without knowing it gives up that one's writes, and keeps its export names. | None |
+| K16 | [Another group's folder](shard-of-another-group-is-promoted.md) still passes if it was copied in before the upgrade, or while etcd is silent or empty. The other copy keeps the group's data. | None |
+| N71 | `trust-volume` on [a copy that does not serve](trusted-volume-goes-back-at-a-move.md) starts no comparison until it does, so its content can be served. | None |
 | K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. | `test_a_promotion_is_not_repeated_on_a_backup_of_etcd` |
 | K5 | If etcd [forgets a handover](forgotten-handover-and-a-changed-heir.md), and then also that the old owner served again, `confirm` of the heir sets those later writes aside. While the heir is away the shard waits, and only the log says why. | None |
 | N4 | [An inner page of checksums](checkpoint-gives-up-a-checksum-page.md) with several wrong bits, or unreadable for a minute, is still lost. So are the writes below it that a backlog holds by reference. | None |
@@ -40,7 +36,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N60 | PostgreSQL on nbdfuse was damaged in 3 of 3 runs when its log's host lost power and its data's host ran on. With `restart_after_crash = off`, in 0 of 12. It may replay log from its cache. Mapped devices were not tried. | None |
 | N68 | On 0.2.0, 13 of 3,000 seeds fail `--with moves`, and none is traced. In six an old owner answers after the new one, in 91002233 by 3.5 s. 91001221 loses a change that was shown. | None: seeds move with the code |
 | N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. Neither is traced. | None: seeds move with the code |
-| N96 | With a fix for K9 that is not merged, a seed with moves aborts in `store/applier.cc`. It is not traced, and may not need that fix. | None |
+| N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. | None |
 | K12 | By reading, a `switchover --cancel` that [stalls](w06-stalled-switchover.md) can let writes go on in a later switchover, which loses them and says so only afterwards. | None |
 | N62 | By reading, `attach`, `detach`, `quiesce` and `freeze` name no epoch, so a stalled `attach` can serve content that nobody saw. | None |
 | N63 | By reading: a rollback can name the wrong undo snapshot; a point can pass for whole though it lacks a removed volume, or held a withheld mix; a carry-back can follow a null pointer after SIGTERM. | None |
@@ -49,6 +45,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K21 | In the simulator, [a lone host that was frozen](r04c-frozen-lone-host.md) understates the lag. | None |
 | K23 | By reading, a repair by `verify` changes existing snapshots, and [a backup](../changed-blocks.md) may get that block a night late. A drill at a past time shows a volume at its present size. | None |
 | K28 | By reading: [a mark](r01-mark-replaces-good-copy.md) for a block whose checksum is lost too replaces a good copy, which is only kept aside; a comparison from the source does not keep adopted blocks; an upgrade drops what format 2 kept of writes that cut a mark. | None |
+| K3 | A node still [replaces a file of mark keys](read-error-passes-for-no-config.md) that it cannot read. | None |
 | K29 | By reading, if only unreachable nodes know that [a volume's file was moved](t-moved-volume-served-blank.md), a new one is made, and reads fail until it is mended. | None |
 | K27 | [Two loop devices on one file](w12-one-file-two-volumes.md) are taken for two volumes. | `test_two_loop_devices_on_one_file_are_refused` |
 

@@ -85,18 +85,6 @@ def test_a_removed_host_that_is_cut_off_takes_no_write(lab: Lab) -> None:
         assert not comes_true(is_answered, 20)
 
 
-@shows("N18: after a switchover there and back, an old export name opens on other data.")
-def test_an_old_name_is_refused_after_a_switchover_there_and_back(lab: Lab) -> None:
-    small_lab(lab, hosts=1, standby_nodes=1)
-    uri = lab.exports("east")["db000.data"]
-    lab.tidemark("switchover", site="west", yes=True)
-    lab.connect("west", "db000.data").pwrite(MAIL, 0)
-    lab.wait_until_replicated("east")
-    lab.tidemark("switchover", site="east", yes=True)
-    with promise():
-        assert not comes_true(lambda: run("nbdinfo", "--size", uri, check=False).stdout, 10)
-
-
 @may_show("N92: a stale standby node that refills an empty etcd undoes a detach.")
 def test_a_detach_outlasts_an_empty_etcd(lab: Lab) -> None:
     small_lab(lab, hosts=2, set="replication.mirrors=off")
