@@ -10,7 +10,7 @@ using Question = node::Provenance::Question;
 using setup::Stamp;
 
 std::vector<Question> open_questions(Session& session, const config::Node& self,
-                                     const setup::Stamps& stamps, node::FolderRoll& roll) {
+                                     const setup::Stamps& stamps, bool is_unlisted) {
   std::vector<Question> questions;
   if (stamps.of_shards != Stamp::kOwn) {
     // An operator deletes both when the authority is replaced.
@@ -19,10 +19,7 @@ std::vector<Question> open_questions(Session& session, const config::Node& self,
                             group::load_edition(session.env().disk, self.data_dir));
     questions.push_back({had_stamp ? Doubt::kLostItsStamp : Doubt::kNeverStamped});
   }
-  if (!stamps.folder_id.empty() &&
-      session.await<bool>([&](auto done) { roll.lacks(stamps.folder_id, done); })) {
-    questions.push_back({Doubt::kStranger});
-  }
+  if (is_unlisted) questions.push_back({Doubt::kStranger});
   for (const auto& [shard, stamp] : stamps.of_other_stores) {
     questions.push_back(
         {stamp == Stamp::kDamaged ? Doubt::kLostItsStamp : Doubt::kStranger, shard});
@@ -32,12 +29,22 @@ std::vector<Question> open_questions(Session& session, const config::Node& self,
 
 }  // namespace
 
+Result<bool> is_folder_unlisted(const group::Seat& seat, const setup::Stamps& stamps) {
+  if (stamps.folder_id.empty() || !seat.config.replicate) return false;
+  config::Config config = seat.config;
+  config.nodes.erase(seat.node);  // Otherwise this process would listen at its address.
+  const auto session = Session::open(std::move(config), seat.self().site, seat.node);
+  TRY(session);
+  node::FolderRoll roll((*session)->env(), seat.node);
+  return (*session)->await<bool>([&](auto done) { roll.lacks(stamps.folder_id, done); });
+}
+
 Status claim_folder(Session& session, const group::Seat& seat, const setup::Stamps& stamps,
-                    node::FolderRoll& roll) {
+                    bool is_unlisted, node::FolderRoll& roll) {
   const env::Env world = session.env();
   const config::Node& self = seat.self();
-  const auto questions =
-      seat.config.replicate ? open_questions(session, self, stamps, roll) : std::vector<Question>();
+  const auto questions = seat.config.replicate ? open_questions(session, self, stamps, is_unlisted)
+                                               : std::vector<Question>();
   for (const Question& question : questions) {
     std::optional<node::Provenance> provenance;
     session.await<bool>([&](auto done) {

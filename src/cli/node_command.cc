@@ -77,6 +77,8 @@ Status run_node(const NodeOptions& options) {
   TRY(stamps);
   TRY(check_no_twin(*seat));
   TRY(os::close_to_others(*lock, self.data_dir));
+  const auto is_unlisted = is_folder_unlisted(*seat, *stamps);
+  TRY(is_unlisted);
   const auto opened = Session::open(seat->config, self.site, self.name);
   TRY(opened);
   Session& session = **opened;
@@ -86,7 +88,7 @@ Status run_node(const NodeOptions& options) {
   const env::Env world{runtime.clock(),   runtime.loop(),     disk,
                        runtime.network(), session.env().etcd, log};
   node::FolderRoll roll(world, self.name);
-  TRY(claim_folder(session, *seat, *stamps, roll));
+  TRY(claim_folder(session, *seat, *stamps, *is_unlisted, roll));
   const auto bundled = setup::KeyRing::read_bundle(seat->config.tls_dir);
   TRY(bundled);
   TRY(session.key_ring().keep_in(disk, self.data_dir, *bundled));

@@ -20,6 +20,7 @@ Status read_into(StoredShards& shards, env::Disk& disk, const config::Node& self
   const auto names = disk.list(self.data_dir + "/shards");
   if (!has(names)) return outcome;
   for (const std::string& name : *names) {
+    if (name == "lost+found") continue;  // Of a disk that is mounted there. Only root may read it.
     const std::string path = ShardDisk::folder_of(self, name) + "/superblock";
     const auto file = disk.open(path, env::OpenMode::kExisting);
     if (!has(file)) continue;

@@ -99,7 +99,9 @@ Result<std::map<std::string, std::string>> list_stores(const config::Node& node)
   TRY(names);
   for (const std::string& name : *names) {
     const std::string folder = fmt::format("{}/shards/{}", node.data_dir, name);
-    // One that cannot be listed cannot be opened either, and store::claim() guards it from then on.
+    // One that cannot be read cannot be opened either, and store::claim() guards it from then on.
+    const auto stamp = read_stamp(folder + "/" + store::kStamp);
+    if (!stamp && stamp.error().code != ENOENT) continue;
     const auto files = disk.list(folder);
     if (files && std::ranges::count(*files, "superblock") > 0) stores[name] = folder;
   }
@@ -132,7 +134,8 @@ Status check_stores(Stamps& stamps, const config::Config& config, const config::
           "or move it away. Only if you have replaced this group's authority, delete {}",
           folder, node.name, path);
     }
-    others[shard] = Stamp::kMissing;
+    // With a damaged pattern, nothing says that it comes from another folder.
+    others[shard] = has_pattern && stamps.folder_id.empty() ? Stamp::kDamaged : Stamp::kMissing;
   }
   return {};
 }
