@@ -42,6 +42,7 @@ def test_a_third_lost_host_is_handed_over_if_status_said_so(lab: Lab) -> None:
     small_lab(lab, set=LOCAL_COPIES)
     for old, new in ("east-0", "east-1"), ("east-1", "east-0"):
         lab.wait_until_movable()
+        lab.wait_for_status("east", mirrored_shards=3)
         lab.kill(old)
         wait_until(lambda: is_served_by(lab, new), "the handover")
         lab.start(old)

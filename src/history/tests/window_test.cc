@@ -152,9 +152,10 @@ TEST(Window, APromotionIsRefusedIfEveryCopysHistoryIsDamaged) {
   Rig rig(1, with_history());
   ASSERT_OK(rig.start());
   rig.run_for(3s);
-  const proto::Point oldest = rig.inspect().points.at(0);
+  // The first point may be of blank volumes, and need no content.
+  const proto::Point early = rig.inspect().points.at(1);
   for (const char* node : {"west-0", "west-1"}) damage_early_layers(rig, node);
-  const auto point = rig.reserve(oldest);
+  const auto point = rig.reserve(early);
   ASSERT_FALSE(point);
   EXPECT_THAT(point.error().message, testing::HasSubstr("damaged"));
 }

@@ -63,7 +63,9 @@ TEST_F(DeskOfEast, ADeviceFromBeforeARoundTripIsRefusedThoughNoWriteWasLost) {
   EXPECT_EQ(first_volume().connection(), Volume::BROKEN);
   EXPECT_FALSE(desk->open(before.export_name()));
   EXPECT_OK(desk->open(first_volume().export_name()));
-  EXPECT_OK(desk->open(before.name()));
+  const std::string present = first_volume().export_name();
+  EXPECT_OK(desk->open(present.substr(present.rfind(':') + 1)));
+  EXPECT_FALSE(desk->open(before.name()));
 }
 
 TEST_F(DeskOfEast, AReleaseWaitsForTheKernelAndEndsWithItsCommand) {

@@ -206,7 +206,9 @@ TEST(RollbackOverlap, ARefusalLeavesAVolumeInItsFirstCopyWorking) {
   Damaged rig(8);
   ASSERT_OK(rig.prepare());
   const simulator::Part added{"s2.index", "s2", {{"s2.index", 8 * kMiB, "split"}}};
-  rig.cluster().prefill("east-2", added, simulator::fresh_bytes(rig.random(), 8 * kMiB));
+  Bytes noise(8 * kMiB, '\0');  // What compresses would cross at once.
+  for (char& byte : noise) byte = static_cast<char>(rig.random().next());
+  rig.cluster().prefill("east-2", added, noise);
   rig.cluster().network().between_sites().bytes_per_second = kMiB;
   ASSERT_OK(add_index(rig, "s2", 8 * kMiB));
   auto is_protected = [&] {

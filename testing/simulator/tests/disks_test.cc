@@ -105,8 +105,15 @@ TEST(DeposedSite, SaysThatAShardHasStopped) {
   cluster.machine("east-0").kill();
   cluster.oracle().expect_handover(true);
   ASSERT_OK(cluster.promote("west"));
-  cluster.machine("east-0").disk().faults().read_error_chance = 1;
+  fake::DiskFaults& faults = cluster.machine("east-0").disk().faults();
+  faults.read_error_chance = 1;
   cluster.hosts().start("east-0");
+  cluster.run_for(3s);
+  // It waits for its stored config, so the site must not pass for fenced.
+  EXPECT_FALSE(cluster.fresh_status("east").is_wholly_fenced);
+  EXPECT_THAT(cluster.fresh_status("east").problems,
+              testing::Contains(testing::HasSubstr("east-0")));
+  faults.read_errors_in = "/shards/s0/";
   cluster.run_for(3s);
   ASSERT_EQ(cluster.fresh_status("east").role, wire::Role::kDeposed);
   EXPECT_THAT(cluster.fresh_status("east").problems,
