@@ -137,6 +137,31 @@ TEST_F(SecondCopy, ASplitDatabaseIsWithheldIfNobodyHasItsOtherHalfAtTheCut) {
   EXPECT_THAT(planned->databases, ElementsAre());
 }
 
+TEST_F(SecondCopy, IsWaitedForWhileItStoresTheNewsOfItsLastCommit) {
+  // An idle site commits four times a second, so one of these falls just after a commit.
+  for (const Nanos served : {1000ms, 1125ms}) {
+    cluster.emplace(1, Shape{.east_nodes = 2, .shards = 2, .mirrors = config::Mirrors::kOff});
+    ASSERT_OK(cluster->start(kLight));
+    cluster->run_for(1s);
+    cluster->machine("east-1").power_cut();
+    cluster->run_for(7s);
+    cut_power(*cluster, "east");
+    cluster->traffic().stop();
+    cluster->oracle().expect_handover(true);
+    cluster->console("west").begin_promotion(false, {}, admin::Image::kNewest);
+    ASSERT_OK(cluster->await_command("west"));
+    cluster->run_for(served);
+    cluster->machine("west-0").timing().disk = 6s;
+    empty("west-1", 0s);
+    const auto planned = plan(true);
+    ASSERT_OK(planned);
+    const ShardPlan& lost = planned->shards.front();
+    EXPECT_THAT(lost.withheld, ElementsAre("s1.data", "s1.log"));
+    EXPECT_EQ(lost.point.cut().number(), lost.described.newest().number());
+    EXPECT_EQ(lost.point.cut().number(), lost.described.image_cut().number());
+  }
+}
+
 TEST_F(SecondCopy, OthersStayCurrentWhileANodeIsAway) {
   cluster.emplace(1, Shape{.east_nodes = 3, .west_nodes = 3, .shards = 3});
   ASSERT_OK(cluster->start());
