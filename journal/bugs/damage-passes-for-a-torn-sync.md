@@ -18,3 +18,7 @@ with one write of 4 KiB at a time, were too noisy to improve on that figure: med
 A mirrored shard also pays while it changes its key in etcd.
 
 **Test.** `FrontendTest.DamageToAWriteThatWasJustAnsweredOrShownDoesNotPassForATear`.
+
+**Found on the way.** The second flush changes what every seed does, and `SickMachine.HoldsBackNoOtherAndIsNotTakenOver/MirroredFollowerSlowDisk`
+then showed an older fault, with 1.63 s of lag. A few durable records waited 50 ms for a fuller batch, while a burst behind them had filled half the
+journal. The outbox took them out unsent, so shipping had to wait for the slow disk. `Feed` now offers records that far behind the head at once.

@@ -126,6 +126,9 @@ Feed::Supply Feed::supply() const {
   if (is_before_journal()) return Supply::kPlenty;
   const Lsn settled = outbox_.settled();
   if (settled <= position()) return Supply::kNothing;
+  // The outbox may take these out of the journal now, and they would then have to come from disk.
+  const store::Store& store = outbox_.store();
+  if (store.head() - position() > store.capacity() / 16 * 7) return Supply::kPlenty;
   const bool reaches_cut = cut != nullptr && cut->lsn <= settled;
   return reaches_cut || settled - position() >= kWorthwhileBytes ? Supply::kPlenty
                                                                  : Supply::kTrickle;
