@@ -35,7 +35,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | N60 | PostgreSQL on nbdfuse was damaged in 3 of 3 runs when its log's host lost power and its data's host ran on. With `restart_after_crash = off`, in 0 of 12. It may replay log from its cache. Mapped devices were not tried. | None |
 | N68 | On 0.2.0, 13 of 3,000 seeds fail `--with moves`, and none is traced. In six an old owner answers after the new one, in 91002233 by 3.5 s. 91001221 loses a change that was shown. | None: seeds move with the code |
-| N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. Neither is traced. | None: seeds move with the code |
+| N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. On another build, seed 313 ended with unmended blocks after a file was swapped. None is traced. | None: seeds move with the code |
 | N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. | None |
 | K12 | By reading, a `switchover --cancel` that [stalls](w06-stalled-switchover.md) can let writes go on in a later switchover, which loses them and says so only afterwards. | None |
 | N62 | By reading, `attach`, `detach`, `quiesce` and `freeze` name no epoch, so a stalled `attach` can serve content that nobody saw. | None |
@@ -57,6 +57,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N20 | Damage in a local copy reaches neither `status` nor the metrics. | `test_damage_in_a_local_copy_is_reported` |
 | N55 | A mirror with a full disk still counts. One lost host is then not handed over, and the whole image stalls. | `test_a_full_mirror_bars_no_handover_that_status_promised` |
 | N21 | `status` promises a handover, and a third failure within 10 minutes gets none. | `test_a_third_lost_host_is_handed_over_if_status_said_so` |
+| N98 | `can_hand_over` is true [before an heir has mirrors](handover-promised-before-mirrors.md), when only a `move` would work. | `test_an_heir_that_dies_at_once_is_handed_over_if_status_said_so` |
 | N22 | A backup of a stalled standby gets today's date, and exits 0. | `test_a_stale_backup_is_not_dated_today` |
 | N23 | Losing the first rack silences the site's alerts. | `test_alerts_fire_with_the_first_rack_lost` |
 | N24 | With the whole source dead, the standby lists no database as down. | `test_the_standby_does_not_call_a_dead_sources_databases_served` |
@@ -157,6 +158,8 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N51 | An empty etcd silently lifts `tidemark limit`. | `test_an_empty_etcd_keeps_the_limit` |
 | N52 | A config between 1.5 and 4 MiB can never be applied. | `test_a_large_config_is_applied_or_refused_by_a_dry_run` |
 | N70 | Freeing the space that `status` asks for is not enough, and it asks again. | `test_the_space_that_status_asks_for_is_enough` |
+| N97 | A rejoin [sends again](rejoin-resends-an-unheard-commit.md) what the standby committed just before the link was cut. | None |
+| N99 | A node that [cannot read its stored config](read-error-passes-for-no-config.md) is only silent in `status`. Its log alone names the error. | None |
 | N44 | After a large trim and a kill, a few MB stall the recovery point. | `test_a_large_trim_and_a_kill_leave_a_small_backlog` |
 | N49 | On a full disk, a source copies its whole journal into memory. | `test_a_full_disk_does_not_put_the_journal_in_memory` |
 | N86 | After a growth or a trim, [an incremental backup](incremental-backup-reads-holes.md) reads all the empty space. | `test_an_incremental_backup_is_no_slower_than_a_full_one` |
@@ -177,6 +180,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K67 | Ten of [20,000 seeds](seeds-from-71000001.md) failed by the simulator's own faults, and no sweep of that size has run since. Seeds 128, 9000818 and 5005495 moved before their cause was confirmed. The simulated operator does not take three ways out that the product names. |
 | K68 | `test_move.py` runs on tmpfs, since 4 of 6 runs failed on a disk. Only `test_mail_follows.py` has a handover on a real disk. |
 | K72 | [Looser than they were](../changed-tests.md): `SeldomAwake.*`, `PacedWriteback…`, `Stragglers…`, `Starved.*` and the runbook's test. Two fixes lost their tests on real processes. |
+| N100 | The test of restoring an added volume in `restore_from_copies_test.cc` no longer writes after the reload, nor checks a block far into the file. |
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_leader_on_a_slow_network_gives_up_the_lead` failed 3 of 8 runs, and `test_cuts_commit_past_a_sick_node[hung-…]` 5 of 6. Once each: `test_backlog_and_half_filled_staging_open_whole`, `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`. |
 | K73 | The restore's service has no fuzzer. CI runs the thread sanitizer on three folders, and no other sanitizer. |
 | K74 | No tester has tried snapshots of large volumes, a history larger than memory, `--keep`, the data path on block devices, a scrub of days, a switchover with an older node, or racks at a promoted site. |

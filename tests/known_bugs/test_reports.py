@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from drills import write_and_replicate
-from expected import promise, shows
+from expected import may_show, promise, shows
 from harness import BIN, Lab, run, wait_until
 from harness.programs import words
 from steps import (HTTP_PORT, LOCAL_COPIES, MAIL, MIB, comes_true, fetch, is_served_by, small_lab,
@@ -50,6 +50,19 @@ def test_a_third_lost_host_is_handed_over_if_status_said_so(lab: Lab) -> None:
     lab.kill("east-0")
     with promise():
         assert not is_promised or comes_true(lambda: is_served_by(lab, "east-1"), 25)
+
+
+@may_show("N98: status promises a handover before the shard has mirrors.")
+def test_an_heir_that_dies_at_once_is_handed_over_if_status_said_so(lab: Lab) -> None:
+    small_lab(lab, set=LOCAL_COPIES)
+    lab.wait_until_movable()
+    lab.kill("east-0")
+    wait_until(lambda: is_served_by(lab, "east-1"), "the handover")
+    lab.start("east-0")
+    lab.wait_until_movable()
+    lab.kill("east-1")
+    with promise():
+        assert comes_true(lambda: is_served_by(lab, "east-0"), 25)
 
 
 @shows("N55: a mirror with a full disk still counts, so a promised handover does not happen.")

@@ -1,0 +1,8 @@
+# A rejoin sends again what the old source did not hear was committed (N97, open)
+
+**Found by** `test_rejoin_sends_only_what_either_site_changed`, which failed once on an overloaded machine: 14.8 MB crossed, where 9.3 are allowed. No byte was wrong.
+
+**Cause.** `rejoin/remains.cc` lists all since the last commit that the deposed site knew of. In that run the standby's etcd stalled until about when the link was cut.
+Forcing the source to miss the commit sent 15.2 MB, against 4.0 in the control, on programs from before this release's rejoin fixes.
+
+**Not fixed.** No small, safe change was found.
