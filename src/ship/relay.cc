@@ -72,6 +72,14 @@ void Relay::forward(const Pieces& pieces, ByteView data, const proto::Batch& hea
   pump();
 }
 
+void Relay::probe() {
+  if (stage_ != Stage::kAttached || !queue_.empty() || !unconfirmed_.empty()) return;
+  proto::Batch head;
+  *head.mutable_after() = inbox_.newest();
+  head.mutable_after()->clear_cut();
+  forward({}, {}, head);
+}
+
 void Relay::on_message(proto::ToSource message) {
   if (message.has_ack()) return on_ack(message.ack());
   if (message.has_digests() && catch_up_) {

@@ -33,6 +33,8 @@ class Relay {
 
   // Call right after the batch was appended to the inbox.
   void forward(const Pieces& pieces, ByteView data, const proto::Batch& head);
+  // Gives an idle partner an empty batch to sync, so that it seems prompt only if its disk is.
+  void probe();
   // What the attached partner holds durably. Null if none is attached.
   const proto::Progress* confirmed() const;
   // Its channel is open, and it has not said or shown that it is sick.

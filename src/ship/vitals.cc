@@ -10,6 +10,7 @@ namespace {
 constexpr Nanos kInterval = 50ms;
 constexpr Nanos kDiskPatience = 400ms;  // A sync takes two flushes.
 constexpr Nanos kReadPatience = 500ms;  // Long before, the source is asked to spare the reads.
+constexpr Nanos kLateRead = kReadPatience - 3 * kInterval;
 constexpr Nanos kConvalescence = 3s;
 constexpr Nanos kCheckpointPatience = 10s;  // One begins within 2 s, and syncs several files.
 
@@ -87,6 +88,8 @@ void Vitals::examine() {
   }
   examined_at_ = now;
   if (has_work || is_sick()) timer_->set(kInterval);
+  const Nanos read_for = now - events_.reading_since().value_or(now);
+  if (read_for >= kLateRead && read_for < kLateRead + kInterval) events_.on_late_read();
   if (was_sick || is_sick()) events_.on_sick();
 }
 

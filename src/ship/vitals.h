@@ -17,6 +17,8 @@ class Vitals {
     std::move_only_function<bool()> is_full;  // A batch waits for room in the journal.
     std::move_only_function<std::optional<Nanos>()> reading_since;  // For what a batch refers to.
     Callback<> on_sick;  // Again and again while it is, and once as that ends.
+    // A read will soon make it sick.
+    Callback<> on_late_read = [] {};
   };
 
   Vitals(env::Env env, const Inbox& inbox, Events events);

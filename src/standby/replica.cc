@@ -72,7 +72,10 @@ Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& stor
       ship::Vitals::Events{
           [self] { return self->receiver_ && self->receiver_->is_full(); },
           [self] { return self->receiver_ ? self->receiver_->reading_since() : std::nullopt; },
-          [self] { self->on_sick(); }});
+          [self] { self->on_sick(); },
+          [self] {
+            if (self->relay_) self->relay_->probe();
+          }});
   self->disconnect();
   self->leads_ = self->partner_.empty();
   if (!self->partner_.empty()) {
