@@ -87,6 +87,24 @@ def test_a_bit_in_a_stamp_after_a_removal(group: Deployment) -> None:
     assert_serves(group)
 
 
+def test_a_kill_while_the_upgrade_stamps(group: Deployment) -> None:
+    present = group.program
+    group.program = group.command_program = BIN.parent / "release-0.2.0/bin/tidemark"
+    shards = begin(group)
+    nodes = [name for name in group.processes if "etcd" not in name]
+    stop(group, *nodes)
+    group.program = group.command_program = present
+    group.start_node("east-0")
+    marks = shards / ".store-owner", shards / ".store-owner-draft"
+    while not any(map(Path.exists, marks)) and group.processes["east-0"].poll() is None:
+        pass
+    group.processes["east-0"].kill()
+    group.processes["east-0"].wait()
+    for node in nodes:
+        group.start_node(node)
+    assert_serves(group)
+
+
 def test_lost_and_found_among_the_shards(group: Deployment) -> None:
     group.init(log_size="4MiB", data_size="4MiB")
     group.copy_bundles_out()

@@ -180,6 +180,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K67 | Ten of [20,000 seeds](seeds-from-71000001.md) failed by the simulator's own faults, and no sweep of that size has run since. Seeds 128, 9000818 and 5005495 moved before their cause was confirmed. The simulated operator does not take three ways out that the product names. |
 | K68 | `test_move.py` runs on tmpfs, since 4 of 6 runs failed on a disk. Only `test_mail_follows.py` has a handover on a real disk. |
 | K72 | [Looser than they were](../changed-tests.md): `SeldomAwake.*`, `PacedWriteback…`, `Stragglers…`, `Starved.*` and the runbook's test. Two fixes lost their tests on real processes. |
+| N101 | The oracle excuses an attached database that a cut lacks for the rest of its epoch, where only cuts from before the attach need that. |
 | N100 | The test of restoring an added volume in `restore_from_copies_test.cc` no longer writes after the reload, nor checks a block far into the file. |
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_leader_on_a_slow_network_gives_up_the_lead` failed 3 of 8 runs, and `test_cuts_commit_past_a_sick_node[hung-…]` 5 of 6. Once each: `test_backlog_and_half_filled_staging_open_whole`, `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`. |
 | K73 | The restore's service has no fuzzer. CI runs the thread sanitizer on three folders, and no other sanitizer. |

@@ -90,6 +90,14 @@ std::string pattern_path(const config::Node& node) {
   return fmt::format("{}/shards/{}", node.data_dir, store::kStampPattern);
 }
 
+// Holds the id while an earlier release's stores are stamped: the pattern says that all have been.
+std::string draft_path(const config::Node& node) { return pattern_path(node) + "-draft"; }
+
+std::string folder_id_of(const config::Node& node) {
+  const auto pattern = read_stamp(pattern_path(node));
+  return store::folder_id_in(pattern ? *pattern : read_stamp(draft_path(node)).value_or(""));
+}
+
 // The folders by shard. One with no superblock holds only files that an operator has put there.
 Result<std::map<std::string, std::string>> list_stores(const config::Node& node) {
   os::Disk disk;
@@ -113,7 +121,7 @@ Status check_stores(Stamps& stamps, const config::Config& config, const config::
   TRY(stores);
   const auto pattern = read_stamp(pattern_path(node));
   const bool has_pattern = pattern || pattern.error().code != ENOENT;
-  stamps.folder_id = store::folder_id_in(pattern.value_or(""));
+  stamps.folder_id = folder_id_of(node);
   std::map<std::string, Stamp>& others = stamps.of_other_stores;
   for (const auto& [shard, folder] : *stores) {
     const std::string path = folder + "/" + store::kStamp;
@@ -166,16 +174,18 @@ Result<std::string> stamp(const config::Config& config, const config::Node& node
   for (const std::string& path : paths_of(node))
     TRY(put(path, owner + store::last_line_of_stamp(owner)));
 
-  std::string id = store::folder_id_in(read_stamp(pattern_path(node)).value_or(""));
+  std::string id = folder_id_of(node);
   if (std::random_device random; id.empty()) id = fmt::format("{:08x}{:08x}", random(), random());
   const std::string pattern = store::make_stamp(owner, id);
-  TRY(put(pattern_path(node), pattern));
   const auto stores = list_stores(node);
   TRY(stores);
+  const bool is_first = !stores->empty() && !read_stamp(pattern_path(node));
+  TRY(put(is_first ? draft_path(node) : pattern_path(node), pattern));
   for (const auto& [shard, folder] : *stores) {
     // A shard whose disk fails stops by itself, and must not keep the others from starting.
     std::ignore = put(folder + "/" + store::kStamp, pattern);
   }
+  if (is_first) TRY(disk.rename(draft_path(node), pattern_path(node)));
   return id;
 }
 
