@@ -31,7 +31,9 @@ bool write(const workload::NbdHandle& client) {
 
 }  // namespace
 
-HandoverProbe::HandoverProbe(const workload::Exports& from, const workload::Exports& to) {
+HandoverProbe::HandoverProbe(const workload::Exports& from,
+                             std::function<Result<workload::Exports>()> to)
+    : to_(std::move(to)) {
   std::set<std::string> hosts;
   for (const workload::Export& volume : from) {
     if (!hosts.insert(volume.host).second) continue;
@@ -39,19 +41,24 @@ HandoverProbe::HandoverProbe(const workload::Exports& from, const workload::Expo
     workload::NbdHandle first = connect(volume.uri);
     if (write(first)) client.last_at_old = boot_time();
     client.thread = std::jthread(
-        [&client, old = std::move(first),
-         next = lab::uri_of(to, volume.volume).value_or("")](const std::stop_token& stop) {
+        [this, &client, old = std::move(first), name = volume.volume](const std::stop_token& stop) {
           for (; !stop.stop_requested() && write(old); std::this_thread::sleep_for(kInterval)) {
             client.last_at_old = boot_time();
           }
           const Nanos deadline = boot_time() + kPatience;
-          while (!write(connect(next))) {
+          while (!write(connect(new_uri_of(name)))) {
             if (stop.stop_requested() || boot_time() > deadline) return;
             std::this_thread::sleep_for(kInterval);
           }
           client.first_at_new = boot_time();
         });
   }
+}
+
+std::string HandoverProbe::new_uri_of(const std::string& volume) {
+  const std::scoped_lock lock(asking_);
+  const auto exports = to_();
+  return exports ? lab::uri_of(*exports, volume).value_or("") : "";
 }
 
 Result<Nanos> HandoverProbe::finish() {

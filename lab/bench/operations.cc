@@ -222,10 +222,9 @@ class Operations {
   }
 
   Status time_a_switchover() {
-    const auto from = examiner_.exports_of(source_), to = examiner_.exports_of(standby());
+    const auto from = examiner_.exports_of(source_);
     TRY(from);
-    TRY(to);
-    HandoverProbe probe(*from, *to);
+    HandoverProbe probe(*from, [this, to = standby()] { return examiner_.exports_of(to); });
     const std::string name = "to_" + name_of(standby());
     TRY(timed(name, {"switchover", "--yes"}, standby()));
     const auto gap = probe.finish();
