@@ -56,10 +56,18 @@ released: configured
 	  tools/build-release 493d7fa $(BUILD)/release-format-2
 	-test -x $(BUILD)/release-0.2.0/bin/tidemark || tools/build-release 5491986c $(BUILD)/release-0.2.0
 
+PYTEST = $(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
+  /usr/bin/python3 -B -m pytest --numprocesses $(LABS)
+# The benchmarks load the whole machine, and chaos takes a slow write for a fault. So each runs alone.
 test-system: everything released
 	@tools/install-packages lab package test
-	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
-	  /usr/bin/python3 -B -m pytest --numprocesses $(LABS) $(PYTEST_ARGS)
+ifdef PYTEST_ARGS
+	$(PYTEST) $(PYTEST_ARGS)
+else
+	$(PYTEST) --ignore tests/test_bench.py --ignore tests/test_chaos.py
+	$(PYTEST) tests/test_chaos.py
+	$(PYTEST) tests/test_bench.py
+endif
 
 # The other folders' tests run their code on one thread, in the fake environment.
 THREADED = os etcd nbd

@@ -11,3 +11,9 @@ At load averages of 130 and more, where one sync could take seconds. Each was tr
 | `test_logs_warn_of_an_outage_but_not_of_a_start` | A standby's shard took 8 s to start, and the warning was true. | Nothing. |
 | `test_a_database_is_carried_back_to_a_site…` | `rejoin` found no ready node for the shard in one site, and asked to be run again. The logs do not say which site, or why. | Open. |
 | `test_backlog_and_half_filled_staging_open_whole` | Release 0.1.0 did not ship a write of the set-up. The guess, that slow syncs of the volume had made its journal overflow, did not hold with 3 s added to each. | Open. |
+
+## Chaos beside a benchmark
+
+Seed 5 of `test_chaos.py` failed in a whole run: a write took 2 s, where 1 s is allowed. No source node logged anything. In the same seconds the lab's etcd members
+missed heartbeats and took up to 0.7 s for a request, and `test_control_rows_end_in_a_checked_image` ran beside it. That the benchmark caused the stall is inferred, and was not reproduced: six more runs passed.
+`make test` now runs both files apart from the rest, with their limits and seeds as they were.
