@@ -23,6 +23,14 @@ bool is_cut(const proto::HeldCut& held, const wire::CutName& name) {
   return wire::cut_of(held.cut().name()) == wire::cut_of(name);
 }
 
+proto::HeldCut cut_at(Lsn end, const proto::Progress& progress) {
+  proto::HeldCut held;
+  *held.mutable_cut() = progress.cut();
+  *held.mutable_source_position() = progress.exact();
+  held.set_lsn(std::to_underlying(end));
+  return held;
+}
+
 }  // namespace
 
 const proto::KeptCut* find_kept(const KeptCuts& kept, const wire::CutName& cut) {
@@ -103,6 +111,14 @@ std::optional<Nanos> Inbox::unsynced_since() const {
   return unsynced_.empty() ? std::nullopt : std::optional(unsynced_.front().since);
 }
 
+std::vector<proto::HeldCut> Inbox::unsynced_cuts() const {
+  std::vector<proto::HeldCut> cuts;
+  for (const auto& batch : unsynced_) {
+    if (batch.progress.has_cut()) cuts.push_back(cut_at(batch.end, batch.progress));
+  }
+  return cuts;
+}
+
 void Inbox::on_store_progress() {
   if (!is_open_) return;
   const auto offered = std::tuple(cuts_.size(), durable_.next_cut(), work_);
@@ -134,10 +150,7 @@ void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
   }
   if (!progress.has_cut() || progress.epoch() != stored_.record.epoch().number()) return;
   if (!stored_.takes_cuts) return;
-  proto::HeldCut held;
-  *held.mutable_cut() = progress.cut();
-  *held.mutable_source_position() = progress.exact();
-  held.set_lsn(std::to_underlying(end));
+  proto::HeldCut held = cut_at(end, progress);
   // What the applier has passed, before a restart, can no longer be told from what followed it.
   const bool is_committed =
       is_cut(held, known_.record.committed()) || (progress.is_committed() && number > image_cut());

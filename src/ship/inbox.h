@@ -74,6 +74,7 @@ class Inbox {
   std::uint64_t last_cut() const { return last_cut_; }  // Durable, though perhaps no longer live.
   // Durable cuts after the one that the applier may reach, oldest first.
   const std::deque<proto::HeldCut>& cuts() const { return cuts_; }
+  std::vector<proto::HeldCut> unsynced_cuts() const;  // No limit has passed these yet.
   // Durable cuts that may still be committed, oldest first.
   std::vector<wire::CutName> live_cuts(std::size_t most) const;
   // A source that restarts numbers its cuts on from the copy that it meets, so another copy, or an
