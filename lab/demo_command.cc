@@ -56,7 +56,7 @@ Status lose_a_host(const Lab& lab) {
     if (is_interrupted()) return fail("interrupted");
     const auto east = lab.status(Site::kEast);
     TRY(east);
-    if (east->at("serving")) break;
+    if (east->at("serving") == true) break;
     if (Clock::now() - lost_at > kLongestHandover) return fail("no handover: {}", east->dump());
     say("    east: {} databases wait for it, the others take mail",
         east->at("unserved_databases").size());

@@ -160,7 +160,8 @@ Status Examiner::wait_for(Site site, std::string_view what,
 }
 
 Status Examiner::wait_until_serving(Site source) const {
-  return wait_for(source, "serving", [](const auto& status) { return status.at("serving"); });
+  return wait_for(source, "serving",
+                  [](const auto& status) { return status.at("serving") == true; });
 }
 
 Status Examiner::wait_until_movable(Site source) const {

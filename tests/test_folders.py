@@ -205,7 +205,8 @@ def test_the_good_copy_outlasts_a_trials_shard_that_was_trusted(
     (shard / "owner").unlink(missing_ok=True)
     (lab.dir / "data/west-0/trust-this-folder").touch()
     lab.start("west-0")
-    wait_until(lambda: lab.status("west")["committed_cut"] > last_cut + 20, "the trial's cut")
+    wait_until(lambda: (lab.status("west")["committed_cut"] or 0) > last_cut + 20,
+               "the trial's cut")
     lab.promote()
     good = lab.volume_file("west-1", "mbx000", "db000.log")
     wait_until(lambda: not good.read_bytes().startswith(mail), "the good copy to be overwritten")

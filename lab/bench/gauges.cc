@@ -79,7 +79,9 @@ Result<Reading> take_reading(const lab::Lab& lab, lab::Site site) {
   const auto status = nlohmann::json::parse(*text);
   reading.state = status.at("state");
   if (const auto& lag = status.at("lag_seconds"); !lag.is_null()) reading.lag_seconds = number(lag);
-  reading.backlog_bytes = number(status.at("backlog_bytes"));
+  if (const auto& left = status.at("backlog_bytes"); !left.is_null()) {
+    reading.backlog_bytes = number(left);
+  }
   for (const auto& node : status.value("nodes", nlohmann::json())) add_node(reading, node);
   for (const lab::Member& member : lab.layout().active()) {
     if (const auto process = lab.process_of(member)) {

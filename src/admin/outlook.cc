@@ -170,19 +170,41 @@ bool is_spoken_of(const Answers& answers, const std::string& shard) {
   });
 }
 
+bool is_connected(const Answers& answers, const std::string& name) {
+  return std::ranges::any_of(answers.nodes, [&](const auto& node) {
+    return std::ranges::any_of(node.second.shards(), [&](const proto::ShardStatus& shard) {
+      return shard.name() == name && shard.is_connected();
+    });
+  });
+}
+
+void doubt_service(const config::Config& config, const std::vector<std::string>& unknown_shards,
+                   Outlook& outlook) {
+  outlook.unconfirmed_databases = databases_with(config, volumes_of(config, unknown_shards));
+  std::erase_if(outlook.unconfirmed_databases, [&](const std::string& database) {
+    return std::ranges::count(outlook.unserved_databases, database) > 0;
+  });
+  outlook.may_be_down = std::ranges::any_of(unknown_shards, [&](const std::string& name) {
+    return !is_connected(*outlook.seen.here.answers, name);
+  });
+}
+
 void assess_service(const config::Config& config, Outlook& outlook) {
   const SiteStatus& here = outlook.here;
   const bool is_there = here.role == wire::Role::kStandby && outlook.there &&
                         outlook.there->epoch.number() == here.epoch.number();
   const SiteStatus& source = is_there ? *outlook.there : here;
-  if (source.role != wire::Role::kSource || !answers(source)) return;
-  std::vector<std::string> all;
+  const auto names = std::views::keys(config.shards);
+  const std::vector<std::string> all(names.begin(), names.end());
+  if (source.role != wire::Role::kSource || !answers(source)) {
+    return doubt_service(config, all, outlook);
+  }
   std::vector<std::string> idle;
-  for (const auto& [name, shard] : config.shards) {
-    all.push_back(name);
+  std::vector<std::string> unknown;
+  for (const std::string& name : all) {
     // From afar, a node's silence may be that of one route.
     const bool is_known = !is_there || is_spoken_of(*outlook.seen.there.answers, name);
-    if (is_known && !source.serving_shards.contains(name)) idle.push_back(name);
+    if (!source.serving_shards.contains(name)) (is_known ? idle : unknown).push_back(name);
   }
   std::set<std::string> unserved = volumes_of(config, idle);
   const Coverage& coverage = source.coverage;
@@ -196,7 +218,7 @@ void assess_service(const config::Config& config, Outlook& outlook) {
   }
   outlook.databases = databases_with(config, volumes_of(config, all)).size();
   outlook.unserved_databases = databases_with(config, unserved);
-  if (is_there) return;
+  if (is_there) return doubt_service(config, unknown, outlook);
   const bool has_rejoined =
       outlook.there && answers(*outlook.there) && outlook.there->role == wire::Role::kStandby;
   outlook.has_no_standby = here.epoch.number() > 1 && !here.lag && !has_rejoined &&
@@ -392,6 +414,9 @@ std::string_view to_string(Health health) {
 Verdict judge(const Outlook& outlook, Nanos max_lag) {
   using enum Health;
   const SiteStatus& status = outlook.here;
+  if (!answers(status) && !status.fitness.obstacle.empty()) {
+    return {kUnknown, {status.fitness.obstacle_code, status.fitness.obstacle}};
+  }
   if (!answers(status)) return {kUnknown, {kNodeSilent, "the site does not answer"}};
   if (status.role == wire::Role::kDeposed || status.state == State::kUnreplicated ||
       usurper(outlook) != nullptr) {
@@ -427,6 +452,11 @@ Verdict judge(const Outlook& outlook, Nanos max_lag) {
     return {kUnknown, {kUnprotected, "it is unknown whether some volumes are protected"}};
   }
   if (in_doubt != nullptr) return {kUnknown, {kNoImage, in_doubt->promotion_doubt}};
+  if (outlook.may_be_down) {
+    return {kUnknown,
+            {kNotServed, "it is unknown whether these databases are served: " +
+                             name_a_few(outlook.unconfirmed_databases)}};
+  }
   if (!status.problems.empty()) return {kWarning, status.problems.front()};
   if (outlook.there && !outlook.there->fitness.problems.empty()) {
     return {kWarning, outlook.there->fitness.problems.front()};

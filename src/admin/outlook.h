@@ -37,7 +37,10 @@ struct Outlook {
   // At a source.
   std::map<std::string, Whereabouts> shards;
   std::size_t databases = 0;
+  // These two also elsewhere: those that take no writes, and those of which nobody could tell.
   std::vector<std::string> unserved_databases;
+  std::vector<std::string> unconfirmed_databases;
+  bool may_be_down = false;  // Nor does the standby hear from the shards of some of the latter.
   // The lag if the standby still has its disks. Set, in place of the lag, while nobody hears them.
   std::optional<Nanos> unconfirmed_lag;
   bool has_no_standby = false;  // It was promoted, and the other site has not rejoined.

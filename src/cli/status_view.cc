@@ -4,6 +4,7 @@
 #include <google/protobuf/util/json_util.h>
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <ranges>
 
@@ -145,9 +146,21 @@ Json standing_of(const admin::SiteStatus& status) {
           {"role", is_known ? Json(json_name_of(status.role)) : Json("unknown")},
           {"epoch", is_known ? Json(status.epoch.number()) : Json()},
           {"state", to_string(status.state)},
-          {"promotable", or_null(status.promotable())},
+          {"promotable", is_known ? or_null(status.promotable()) : Json()},
           {"older_image", or_null(status.older_image.transform(admin::option_for))},
-          {"serving", status.serves_every_shard}};
+          {"serving", is_known ? Json(status.serves_every_shard) : Json()}};
+}
+
+// Sums and lists over the nodes that answer. Over none, they are not zero or empty, but unknown.
+constexpr std::array kFromTheNodes{
+    "committed_cut",       "newest_cut",        "left_behind",    "unprotected_volumes",
+    "unconfirmed_volumes", "pending_volumes",   "drill",          "bad_blocks",
+    "bad_blocks_found",    "bad_blocks_mended", "disputed_files", "bytes_without_checksums"};
+
+Json unserved_databases_of(const admin::Outlook& outlook) {
+  const bool is_unknown =
+      outlook.unserved_databases.empty() && !outlook.unconfirmed_databases.empty();
+  return is_unknown ? Json() : Json(outlook.unserved_databases);
 }
 
 }  // namespace
@@ -210,6 +223,10 @@ std::string prospects_as_text(const admin::Outlook& outlook, bool shows_all) {
   if (outlook.bandwidth_cap) text += row("link", describe_link(outlook));
   if (outlook.there) text += row("other site", describe_other_site(*outlook.there));
   if (outlook.here.state == admin::State::kUnreachable) return text;
+  if (outlook.here.role == wire::Role::kStandby && outlook.may_be_down &&
+      !outlook.unconfirmed_databases.empty()) {
+    text += row("may be down", admin::name_a_few(outlook.unconfirmed_databases));
+  }
   return text + row("machines", describe_survival(outlook)) +
          list("at risk", outlook.exposures, list_problems(outlook, shows_all).rows_left).text;
 }
@@ -249,7 +266,7 @@ Json status_as_json(const admin::Outlook& outlook, const admin::Verdict& verdict
        {"local_copies", local_copies_of(status)},
        {"shards", shards_of(outlook)},
        {"second_copy_lag_seconds", or_null(status.second_copy_lag)},
-       {"backlog_bytes", status.backlog_bytes},
+       {"backlog_bytes", or_null(outlook.backlog_bytes)},
        {"slowest_shard", or_null(status.slowest_shard)},
        {"leader", or_null(status.leader)},
        {"problems", problems},
@@ -257,7 +274,8 @@ Json status_as_json(const admin::Outlook& outlook, const admin::Verdict& verdict
        {"unprotected_volumes", status.coverage.unprotected_volumes},
        {"unconfirmed_volumes", status.coverage.unconfirmed_volumes},
        {"pending_volumes", status.coverage.pending_volumes},
-       {"unserved_databases", outlook.unserved_databases},
+       {"unserved_databases", unserved_databases_of(outlook)},
+       {"unconfirmed_databases", outlook.unconfirmed_databases},
        {"drill", status.fitness.has_drill},
        {"certificate_seconds_left", or_null(status.fitness.certificate_time_left.transform(
                                         [](auto left) { return left.count(); }))},
@@ -284,6 +302,9 @@ Json status_as_json(const admin::Outlook& outlook, const admin::Verdict& verdict
        {"health_code", verdict.reason.text.empty() ? Json() : Json(to_string(verdict.reason.code))},
        {"asked_at_boot_ns", os::to_boottime(answers.asked_at).count()},
        {"answered_at_boot_ns", os::to_boottime(answers.answered_at).count()}});
+  if (answers.nodes.empty()) {
+    for (const char* field : kFromTheNodes) json[field] = nullptr;
+  }
   if (details) {
     json["nodes"] = Json::object();
     for (const auto& [node, answer] : answers.nodes) json["nodes"][node] = json_of(answer);
