@@ -72,7 +72,7 @@ std::set<std::string> waiting_volumes(const config::Config& config,
 
 std::set<std::string> databases_served_by(const config::Config& config,
                                           const proto::NodeStatus& node) {
-  std::set<std::string> served, unserved;
+  std::set<std::string> writable;
   for (const proto::ShardStatus& shard : node.shards()) {
     if (shard.is_absent() || !config.shards.contains(shard.name())) continue;
     std::set<std::string> refused = waiting_volumes(config, shard);
@@ -82,7 +82,13 @@ std::set<std::string> databases_served_by(const config::Config& config,
     }
     const bool takes_writes = shard.phase() == proto::ShardStatus::SERVING && !shard.holds_writes();
     for (const config::Volume& volume : config.shards.at(shard.name()).volumes) {
-      (takes_writes && !refused.contains(volume.name) ? served : unserved).insert(volume.database);
+      if (takes_writes && !refused.contains(volume.name)) writable.insert(volume.name);
+    }
+  }
+  std::set<std::string> served, unserved;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      (writable.contains(volume.name) ? served : unserved).insert(volume.database);
     }
   }
   for (const std::string& database : unserved) served.erase(database);

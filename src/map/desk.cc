@@ -28,6 +28,23 @@ bool concerns(const proto::Request& request, const std::string& target) {
          });
 }
 
+// Marks the volumes, of a drill or not, whose database reaches into a shard that has none here.
+void mark_split_databases(const config::Config& config, bool of_drill, proto::Report& report) {
+  const std::string folder(of_drill ? kDrillFolder : "");
+  std::set<std::string> here;
+  for (const proto::Volume& volume : report.volumes()) here.insert(volume.name());
+  std::set<std::string> split;
+  for (const auto& [name, shard] : config.shards) {
+    auto is_here = [&](const config::Volume& one) { return here.contains(folder + one.name); };
+    if (std::ranges::any_of(shard.volumes, is_here)) continue;
+    for (const config::Volume& volume : shard.volumes) split.insert(volume.database);
+  }
+  for (proto::Volume& volume : *report.mutable_volumes()) {
+    if (volume.name().starts_with(kDrillFolder) != of_drill) continue;
+    volume.set_is_split(split.contains(volume.database()));
+  }
+}
+
 }  // namespace
 
 std::string device_of(const std::string& export_name) {
@@ -188,6 +205,7 @@ void Desk::answer(wire::CallerId caller, const proto::Request& request) {
       volume->set_sector_bytes(sector_bytes[volume_of(name)->name]);
       *report.add_volumes() = std::move(*volume);
     }
+    for (const bool of_drill : {false, true}) mark_split_databases(config_, of_drill, report);
   } else {
     report.set_refusal(usable.error().message);
   }

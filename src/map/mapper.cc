@@ -105,10 +105,11 @@ Result<bool> Mapper::follow(const std::string& target, Database& database, bool 
   if (targets_.is_stopping(target)) return false;
   bool is_whole = !database.volumes.empty() && !database.awaits_a_device;
   for (const auto& [name, volume] : database.volumes) {
-    is_whole &= !volume->export_name().empty();
+    is_whole &= !volume->export_name().empty() && !volume->is_split();
     if (volume->export_name().empty() || database.devices.contains(name)) continue;
     TRY(devices_.add({name, target, volume->export_name(), size_of(*volume), sector_of(*volume)}));
     log_.info("mapped {}", name);
+    if (volume->is_split()) log_.warn("{} is not started: it has volumes on another host", target);
   }
   return is_whole;
 }

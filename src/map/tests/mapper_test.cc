@@ -123,6 +123,16 @@ TEST_F(Mapping, ARestartOfTheNodeIsOnlyAPause) {
   EXPECT_THAT(follow(), IsEmpty());
 }
 
+TEST_F(Mapping, ADatabaseWithVolumesOnAnotherHostIsMappedButNotStarted) {
+  Volume& log = volumes["b.log"] = volumes.at("a.log");
+  log.set_name("b.log");
+  log.set_database("b");
+  log.set_is_split(true);
+  EXPECT_THAT(follow(), ElementsAre(testing::HasSubstr("b.log")));
+  log.set_is_split(false);
+  EXPECT_THAT(follow(), ElementsAre("start " + target_of("b", false)));
+}
+
 TEST_F(Mapping, ANewProcessKeepsTheDevicesAndLeavesTheTargetsAlone) {
   restart_mapper();
   EXPECT_THAT(follow(), IsEmpty());

@@ -1,0 +1,14 @@
+# N25: a database on two hosts was started on both
+
+**Who found it.** The tester of clients.
+
+**How it showed.** With `--split`, a target was active with only `db000.log`, and `/serves/db000` answered 200 on two hosts.
+
+**Cause.** `databases_served_by` and the mapper looked only at the node's own volumes.
+
+**Fix.** Both go by all of the database's volumes in the config. The node tells the mapper which databases, also of a drill, reach into
+a shard that it does not export. Their devices are mapped, the target is not started, and the mapper's log says why.
+
+**Cost.** Whoever brings the other volume to the host by hand must start the engine by hand too.
+
+**Tests.** `test_a_database_on_two_hosts_is_claimed_by_neither` and `Mapping.ADatabaseWithVolumesOnAnotherHostIsMappedButNotStarted`.
