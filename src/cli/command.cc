@@ -19,7 +19,7 @@ CLI::App& add_command(CLI::App& app, const std::string& name, const std::string&
                       std::function<Status()> run) {
   auto json = std::make_shared<bool>();
   CLI::App& command = add_service(app, name, description, [json, run = std::move(run)]() -> Status {
-    if (*json) TRY(begin_json());
+    if (*json) begin_json();
     return run();
   });
   command.add_flag("--json", *json, "Answer in JSON. Prose goes to standard error");

@@ -54,12 +54,9 @@ admin::Answers ask(Session& session, const std::string& site) {
 class Witnesses {
  public:
   Witnesses(Session& session, const std::string& site) : config_(session.config()) {
-    const Nanos asked_at = session.desk().now();
     answers_ = ask(session, site);
     own_ = summarize(config_, site, answers_);
-    // Only a node that has taken the call is awaited for this long.
-    const bool is_held_up = session.desk().now() - asked_at > wire::kStallGrace / 2;
-    is_down_ = own_.state == admin::State::kUnreachable && !is_held_up;
+    if (own_.state == admin::State::kUnreachable) return;
     if (!std::ranges::all_of(std::views::keys(config_.shards),
                              std::bind_front(&Witnesses::find, this))) {
       standby_ = session.look_at(config_.other_site(site));
@@ -67,12 +64,16 @@ class Witnesses {
   }
 
   const admin::SiteStatus& site() const { return own_; }
-  bool is_down() const { return is_down_; }
+  bool has_answered(const std::string& node) const { return answers_.nodes.contains(node); }
 
   // Null if a promotion or a restore may have renamed its exports, and nobody can tell.
   const admin::SiteStatus* find(const std::string& shard) const {
-    if (is_down_ || !config_.replicate) return &own_;
     if (own_.state == admin::State::kUnreachable) return nullptr;
+    if (!config_.replicate) return &own_;
+    if (own_.role == wire::Role::kDeposed && !own_.node_of_shard.contains(shard) &&
+        (config_.source_copies > 1 || own_.epoch.number() > 2)) {
+      return nullptr;  // A handover or a promotion may have taken it from its home.
+    }
     if (own_.role != wire::Role::kSource) return &own_;
     // One that has stopped, or is starting, says nothing of its volumes.
     const Shard* own = on_its_owner(shard);
@@ -86,9 +87,10 @@ class Witnesses {
                        standby_.epoch.number() == own_.epoch.number() &&
                        standby_.node_of_shard.contains(shard);
     if (knows) return &standby_;
-    // A new group's source waits for its standby, and its names are wanted meanwhile.
+    // A new group's source waits for its standby. Its names are known once its store is open.
     const bool may_be_new = own != nullptr && own->phase() == Shard::STARTING &&
                             own_.epoch.number() == 1 && !own->problem().empty() &&
+                            own->journal_capacity_bytes() != 0 &&
                             standby_.state == admin::State::kUnreachable;
     return may_be_new ? &own_ : nullptr;
   }
@@ -116,7 +118,6 @@ class Witnesses {
   admin::Answers answers_;
   admin::SiteStatus own_;
   admin::SiteStatus standby_;  // Asked only if an owner cannot tell.
-  bool is_down_ = false;       // No node runs.
 };
 
 Status print_exports(const Invocation& invocation, const Options& options) {
@@ -137,9 +138,6 @@ Status print_exports(const Invocation& invocation, const Options& options) {
   const Witnesses& witnesses = *asked;
   const admin::SiteStatus& status = witnesses.site();
   std::vector<std::string> unknown;
-  if (witnesses.is_down()) {
-    fmt::print(stderr, "tidemark: no node answers, so these are the shards' home nodes\n");
-  }
   for (const auto& [name, shard] : session.config().shards) {
     const std::string& owner = node_for(session.config(), status, shard);
     if (!options.node.empty() && owner != options.node) continue;
@@ -174,7 +172,9 @@ Status print_exports(const Invocation& invocation, const Options& options) {
                      {"shard", name},
                      {"node", owner},
                      {"host", node.address.host},
-                     {"in_use", status.fitness.exports_in_use.contains(exported)}});
+                     {"in_use", witnesses.has_answered(owner)
+                                    ? Json(status.fitness.exports_in_use.contains(exported))
+                                    : Json()}});
     }
   }
   report() = all;

@@ -2,9 +2,11 @@
 
 #include <CLI/CLI.hpp>
 #include <span>
+#include <sstream>
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "cli/streams.h"
 
 namespace {
 
@@ -12,7 +14,7 @@ using namespace tidemark::cli;
 
 // The command line could not be parsed, so no command has looked for --json.
 int refuse_usage(std::span<char*> words, const std::string& why) {
-  if (std::ranges::count(words, std::string_view("--json")) > 0) std::ignore = begin_json();
+  if (std::ranges::count(words, std::string_view("--json")) > 0) begin_json();
   set_outcome(Outcome::kBadUsage);
   return finish(tidemark::fail("{}", why));
 }
@@ -25,7 +27,12 @@ int run(CLI::App& app, int argc, char** argv) {
   } catch (const CLI::RuntimeError& outcome) {
     return outcome.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    if (error.get_exit_code() == 0) return app.exit(error);  // --help and --version.
+    if (error.get_exit_code() == 0) {  // --help and --version.
+      std::ostringstream text;
+      app.exit(error, text);
+      fmt::print("{}", text.str());
+      return finish({});
+    }
     const bool is_no_command = app.get_subcommands().empty();
     const int exit_code = refuse_usage(words, is_no_command && argc > 1
                                                   ? fmt::format("\"{}\" is not a command", argv[1])
@@ -41,6 +48,7 @@ int run(CLI::App& app, int argc, char** argv) {
 }  // namespace
 
 int main(int argc, char** argv) try {
+  guard_standard_streams();
   CLI::App app("Keeps a remote site's copy of block volumes current and in write order.",
                "tidemark");
   app.set_version_flag("--version", "tidemark " TIDEMARK_VERSION);

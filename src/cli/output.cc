@@ -1,11 +1,10 @@
 #include "cli/output.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include <cstdio>
+#include <utility>
 
 #include "admin/consent.h"
+#include "cli/streams.h"
 
 namespace tidemark::cli {
 namespace {
@@ -50,14 +49,7 @@ Outcome outcome_of(const Status& status) {
 
 }  // namespace
 
-Status begin_json() {
-  output().documents = fdopen(fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, STDERR_FILENO + 1), "w");
-  if (!speaks_json() || dup2(STDERR_FILENO, STDOUT_FILENO) < 0) {
-    return fail("--json needs a standard output and a standard error");
-  }
-  std::setvbuf(stdout, nullptr, _IONBF, 0);
-  return {};
-}
+void begin_json() { output().documents = std::exchange(stdout, stderr); }
 
 bool speaks_json() { return output().documents != nullptr; }
 
@@ -65,7 +57,9 @@ Json& report() { return output().report; }
 
 bool print_document(const Json& document) {
   const std::string line = document.dump(-1, ' ', false, Json::error_handler_t::replace) + "\n";
-  return std::fputs(line.c_str(), output().documents) >= 0 && std::fflush(output().documents) == 0;
+  std::fputs(line.c_str(), output().documents);
+  std::fflush(output().documents);
+  return !has_lost_output();
 }
 
 void set_outcome(Outcome outcome) { output().outcome = outcome; }
@@ -74,11 +68,11 @@ int finish(const Status& status) {
   std::fflush(stdout);
   if (!status) fmt::print(stderr, "tidemark: {}\n", status.error().message);
   const auto [name, exit_code] = name_and_exit_code(output().outcome.value_or(outcome_of(status)));
-  if (!speaks_json()) return exit_code;
   if (report().is_object()) {
     report().update({{"outcome", name}, {"error", status ? Json() : Json(status.error().message)}});
   }
-  if (print_document(report()) || exit_code != 0) return exit_code;
+  if (speaks_json()) print_document(report());
+  if (!has_lost_output() || exit_code != 0) return exit_code;
   fmt::print(stderr, "tidemark: it is done, but its report cannot be written\n");
   return name_and_exit_code(Outcome::kFailed).second;
 }

@@ -27,7 +27,7 @@ enum class Outcome {
   kUnknown,
 };
 
-Status begin_json();
+void begin_json();
 bool speaks_json();
 
 // An object, which finish() gives the keys "outcome" and "error". A listing makes it an array.
@@ -36,7 +36,8 @@ Json& report();
 bool print_document(const Json& document);
 
 void set_outcome(Outcome outcome);  // In place of what the command's Status implies.
-// Prints the error and the report, and gives the exit code.
+// Prints the error and the report, and gives the exit code. That is 0 only if all of the
+// standard output was written.
 int finish(const Status& status);
 
 template <typename T>
