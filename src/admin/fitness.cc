@@ -69,6 +69,12 @@ Fitness fitness_of(const std::string& site, const Answers& answers) {
     const proto::Fitness& own = answer.fitness();
     for (const auto& [name, count] : own.clients()) fitness.exports_in_use[name] = node;
     config_problems.add(node, {kConfigNotApplied, own.config_problem()});
+    if (!own.certificate_problem().empty()) {
+      fitness.problems.push_back(
+          {kCertificateUnusable,
+           fmt::format("{}: goes on with its last good certificate, and could not start again: {}",
+                       node, own.certificate_problem())});
+    }
     fitness.has_drill |= own.has_drill();
     const std::uint64_t lacking = own.lacks_to_go_back_bytes();
     if (lacking != 0) {
@@ -95,6 +101,12 @@ Fitness fitness_of(const std::string& site, const Answers& answers) {
   judge_certificates(certificates, fitness);
   if (etcd != nullptr) judge_etcd(etcd_name, *etcd, fitness);
   config_problems.append_to(fitness.problems);
+  return fitness;
+}
+
+Fitness fitness_of_certificate(const std::string& holder, std::chrono::seconds time_left) {
+  Fitness fitness;
+  judge_certificates({{holder, time_left}}, fitness);
   return fitness;
 }
 

@@ -26,6 +26,8 @@ struct Fitness {
 };
 
 Fitness fitness_of(const std::string& site, const Answers& answers);
+// Of the one that a command uses, which no node can judge.
+Fitness fitness_of_certificate(const std::string& holder, std::chrono::seconds time_left);
 // A line for each node, to end a message with.
 std::string list_exports(const std::map<std::string, std::string>& exports_in_use);
 

@@ -9,14 +9,14 @@ bool has_key(const config::Config& config, const std::string& name) {
   return access(fmt::format("{}/{}.key", config.tls_dir, name).c_str(), F_OK) == 0;
 }
 
+}  // namespace
+
 std::string identity_for(const Invocation& invocation, const config::Config& config) {
   if (invocation.identity != Invocation{}.identity || has_key(config, invocation.identity))
     return invocation.identity;
   const std::vector<std::string> nodes = nodes_with_keys(config);
   return nodes.empty() ? invocation.identity : nodes.front();
 }
-
-}  // namespace
 
 std::vector<std::string> nodes_with_keys(const config::Config& config) {
   std::vector<std::string> nodes;

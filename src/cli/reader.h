@@ -13,6 +13,7 @@ std::vector<std::string> nodes_with_keys(const config::Config& config);  // On t
 Result<std::unique_ptr<Session>> open_beside_node(config::Config config, const std::string& site,
                                                   const std::string& identity);
 // If the operator's certificate was asked for and is not here, a node's is used in its place.
+std::string identity_for(const Invocation& invocation, const config::Config& config);
 Result<std::unique_ptr<Session>> open_to_read(const Invocation& invocation);
 
 }  // namespace tidemark::cli

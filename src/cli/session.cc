@@ -11,7 +11,6 @@
 #include "etcd/aside.h"
 #include "os/log_sink.h"
 #include "os/tls_context.h"
-#include "pki/expiry.h"
 #include "pki/subject.h"
 
 namespace tidemark::cli {
@@ -76,21 +75,24 @@ Result<std::unique_ptr<Session>> Session::open(const Invocation& invocation,
                                                const config::Document& file) {
   // etcd takes any of the group's certificates, and a promotion writes there before it gives
   // orders.
-  const auto tls = os::make_tls_context(file.config.tls_dir, invocation.identity);
+  const auto tls = os::TlsIdentity::load(file.config.tls_dir, invocation.identity);
   if (!tls) {
     return fail("{}. Orders need the operator's folder: --config DIR/operator/cluster.toml",
                 tls.error().message);
   }
-  const auto subject = pki::read_subject(*SSL_CTX_get0_certificate(tls->get()));
+  const auto subject = pki::read_subject(*SSL_CTX_get0_certificate(tls->context().get()));
   TRY(subject);
+  if (subject->group != file.config.group) {
+    return fail("{}.crt is for group '{}', not '{}'", invocation.identity, subject->group,
+                file.config.group);
+  }
   if (subject->role != pki::Role::kOperator) {
     return fail("{}.crt has the role {}: commands need an operator's certificate",
                 invocation.identity, pki::role_name(subject->role));
   }
-  const auto left = pki::time_left(file.config.tls_dir, invocation.identity);
-  if (left && *left < admin::kExpiryNotice) {
+  if (const auto left = tls->time_left(); left < admin::kExpiryNotice) {
     fmt::print(stderr, "tidemark: {}.crt {}: {}\n", invocation.identity,
-               *left > 0s ? "expires in " + config::format_duration(*left) : "has expired",
+               left > 0s ? "expires in " + config::format_duration(left) : "has expired",
                admin::kRenewalAdvice);
   }
   return open(file.config, invocation.site, invocation.identity);

@@ -5,7 +5,9 @@
 #include "cli/lasting_observer.h"
 #include "cli/reader.h"
 #include "cli/status_view.h"
+#include "cli/streams.h"
 #include "config/quantity.h"
+#include "os/tls_context.h"
 
 namespace tidemark::cli {
 namespace {
@@ -37,10 +39,33 @@ void print_now(const std::string& text) {
   std::fflush(stdout);
 }
 
+// With the command's own certificate, unless a node of the site has spoken of that.
+admin::Outlook outlook_as(const std::string& identity, const Session& session,
+                          const admin::Observer& observer) {
+  admin::Outlook outlook = assess(session.config(), session.site(), observer.observation());
+  if (outlook.seen.here.answers->nodes.contains(identity)) return outlook;
+  // The session has loaded it.
+  const auto left = os::TlsIdentity::load(session.config().tls_dir, identity).value().time_left();
+  const admin::Fitness own = admin::fitness_of_certificate(identity, left);
+  admin::Fitness& site = outlook.here.fitness;
+  site.certificate_time_left = std::min(site.certificate_time_left.value_or(left), left);
+  admin::Problems& problems = outlook.here.problems;
+  const bool has_expired = !own.obstacle.empty();
+  problems.insert(has_expired ? problems.begin() : problems.end(), own.problems.begin(),
+                  own.problems.end());
+  if (has_expired) {
+    site.obstacle = own.obstacle;
+    site.obstacle_code = own.obstacle_code;
+    site.is_etcd_the_only_obstacle = outlook.here.is_promotable = false;
+  }
+  return outlook;
+}
+
 class StatusRun {
  public:
-  StatusRun(Session& session, const StatusOptions& options, Nanos max_lag)
+  StatusRun(Session& session, std::string identity, const StatusOptions& options, Nanos max_lag)
       : session_(session),
+        identity_(std::move(identity)),
         options_(options),
         max_lag_(max_lag),
         asks_there_(options.asks_there(session.config())),
@@ -75,11 +100,10 @@ class StatusRun {
   void ask_there() {
     session_.await<bool>([&](auto done) { observer_.ask_there([done] { done(true); }); });
   }
-  admin::Outlook outlook() const {
-    return assess(session_.config(), session_.site(), observer_.observation());
-  }
+  admin::Outlook outlook() const { return outlook_as(identity_, session_, observer_); }
 
   Session& session_;
+  std::string identity_;
   const StatusOptions& options_;
   Nanos max_lag_;
   bool asks_there_;
@@ -87,14 +111,15 @@ class StatusRun {
 };
 
 // Until the output is closed. The other site's answers come in between, and are never awaited.
-Status watch(Session& session, const StatusOptions& options, Nanos max_lag, Nanos interval) {
+Status watch(Session& session, const std::string& identity, const StatusOptions& options,
+             Nanos max_lag, Nanos interval) {
   const env::Env env = session.env();
   LastingObserver lasting(session);
-  for (Nanos ask_there_at{}; std::ferror(stdout) == 0;) {
+  for (Nanos ask_there_at{}; !has_lost_output();) {
     TRY(lasting.ask_here());
     admin::Observer& observer = lasting.observer();
     const bool asks_there = options.asks_there(session.config());
-    admin::Outlook now = assess(session.config(), session.site(), observer.observation());
+    admin::Outlook now = outlook_as(identity, session, observer);
     if (asks_there && !now.there && now.exposures.empty()) now.survives_one_loss.reset();
     if (!speaks_json()) {
       print_now((isatty(1) != 0 ? "\033[H\033[2J" : "\n") + answer_as_text(now, options.all) +
@@ -125,8 +150,9 @@ Result<admin::Health> show_status(const Invocation& invocation, const StatusOpti
   if (*max_lag <= 0ns) return fail("--max-lag must be more than zero");
   const auto session = open_to_read(invocation);
   TRY(session);
-  if (!options.watch) return StatusRun(**session, options, *max_lag).once();
-  TRY(watch(**session, options, *max_lag, *interval));
+  const std::string identity = identity_for(invocation, (*session)->config());
+  if (!options.watch) return StatusRun(**session, identity, options, *max_lag).once();
+  TRY(watch(**session, identity, options, *max_lag, *interval));
   return admin::Health::kUnknown;
 }
 

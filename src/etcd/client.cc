@@ -135,7 +135,7 @@ Result<std::unique_ptr<env::Etcd>> connect(boost::asio::io_context& io,
     return fail("the config lists no etcd for site \"{}\"", site);
   }
   Credentials credentials{config.tls_dir, identity};
-  TRY(os::make_tls_context(config.tls_dir, identity));
+  TRY(os::TlsIdentity::load(config.tls_dir, identity));
   return std::make_unique<Client>(io, config, found->second, std::move(credentials), options);
 }
 

@@ -119,9 +119,9 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   void shake_hands() {
     error_code error;
     if (socket_.set_option(tcp::no_delay(true), error)) return finish(fail("{}", error.message()));
-    auto loaded = os::make_tls_context(credentials_.tls_dir, credentials_.identity);
+    const auto loaded = os::TlsIdentity::load(credentials_.tls_dir, credentials_.identity);
     if (!loaded) return finish(std::unexpected(loaded.error()));
-    asio::ssl::context context(loaded->release());
+    asio::ssl::context context(loaded->context().release());
     tls_.emplace(socket_, context);  // Takes its own reference to the context.
     tls_->set_verify_callback(asio::ssl::host_name_verification(member_.host));
     is_shaking_hands_ = true;

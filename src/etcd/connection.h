@@ -16,7 +16,7 @@ class io_context;
 
 namespace tidemark::etcd {
 
-// Read again for each connection, so that renewed files take effect.
+// Names an os::TlsIdentity.
 struct Credentials {
   std::string tls_dir;
   std::string identity;

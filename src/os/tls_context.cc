@@ -2,6 +2,11 @@
 
 #include <sys/stat.h>
 
+#include <map>
+#include <mutex>
+
+#include "pki/expiry.h"
+
 namespace tidemark::os {
 namespace {
 
@@ -54,26 +59,62 @@ Result<TlsContext> make_tls_context(const std::string& tls_dir, const std::strin
   return owned;
 }
 
-Result<TlsIdentity> TlsIdentity::load(std::string tls_dir, std::string identity) {
-  TlsIdentity loaded(std::move(tls_dir), std::move(identity));
-  TRY(loaded.refresh());
-  return loaded;
+struct TlsIdentity::Shared {
+  Shared(std::string folder, std::string name)
+      : tls_dir(std::move(folder)), identity(std::move(name)) {}
+
+  const std::string tls_dir;
+  const std::string identity;
+  std::mutex mutex;   // For the rest. Never held while a file is read.
+  std::string stamp;  // Of the files that `context` was made from.
+  TlsContext context;
+};
+
+Result<TlsIdentity> TlsIdentity::load(const std::string& tls_dir, const std::string& identity) {
+  static std::mutex mutex;
+  static std::map<std::pair<std::string, std::string>, std::weak_ptr<Shared>> usable;
+  std::unique_lock lock(mutex);
+  if (auto known = usable[{tls_dir, identity}].lock()) return TlsIdentity(std::move(known));
+  lock.unlock();
+  TlsIdentity first(std::make_shared<Shared>(tls_dir, identity));
+  TRY(first.refresh());
+  lock.lock();
+  usable[{tls_dir, identity}] = first.shared_;
+  return first;
 }
 
-SSL_CTX* TlsIdentity::context() {
+TlsContext TlsIdentity::context() const {
   std::ignore = refresh();
-  return context_.get();
+  const std::scoped_lock lock(shared_->mutex);
+  SSL_CTX_up_ref(shared_->context.get());
+  return TlsContext(shared_->context.get());
 }
 
-Status TlsIdentity::refresh() {
-  const Paths paths(tls_dir_, identity_);
+Status TlsIdentity::refresh() const {
+  const Paths paths(shared_->tls_dir, shared_->identity);
   std::string stamp = stamp_of(paths.authority) + stamp_of(paths.certificate) + stamp_of(paths.key);
-  if (stamp == stamp_) return {};
-  auto fresh = make_tls_context(tls_dir_, identity_);
+  if (const std::scoped_lock lock(shared_->mutex); stamp == shared_->stamp) return {};
+  auto fresh = make_tls_context(shared_->tls_dir, shared_->identity);
   TRY(fresh);
-  context_ = std::move(*fresh);
-  stamp_ = std::move(stamp);
+  const std::scoped_lock lock(shared_->mutex);
+  shared_->context.swap(*fresh);
+  shared_->stamp = std::move(stamp);
   return {};
+}
+
+std::chrono::seconds TlsIdentity::time_left() const {
+  const TlsContext in_use = context();
+  std::chrono::seconds least = pki::time_left(*SSL_CTX_get0_certificate(in_use.get()));
+  STACK_OF(X509)* issuers = nullptr;
+  SSL_CTX_get0_chain_certs(in_use.get(), static_cast<void*>(&issuers));
+  STACK_OF(X509)* authorities = X509_STORE_get1_all_certs(SSL_CTX_get_cert_store(in_use.get()));
+  for (const auto* more : {issuers, authorities}) {
+    for (int index = 0; index < sk_X509_num(more); ++index) {
+      least = std::min(least, pki::time_left(*sk_X509_value(more, index)));
+    }
+  }
+  sk_X509_pop_free(authorities, X509_free);
+  return least;
 }
 
 }  // namespace tidemark::os

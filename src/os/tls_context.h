@@ -4,6 +4,8 @@
 
 #include <openssl/ssl.h>
 
+#include <chrono>
+#include <memory>
 #include <string>
 
 #include "base/result.h"
@@ -15,24 +17,24 @@ using TlsContext = pki::Owned<SSL_CTX, SSL_CTX_free>;
 
 Result<TlsContext> make_tls_context(const std::string& tls_dir, const std::string& identity);
 
-// A context that follows its files, so that a renewal needs no restart.
+// A context that follows its files, so that a renewal needs no restart. While the files are
+// unusable, as in the middle of a copy, it is the last good one. All of a process that have the
+// same files share it, so that channels, etcd's client and what is reported agree. For any thread.
 class TlsIdentity {
  public:
-  static Result<TlsIdentity> load(std::string tls_dir, std::string identity);
+  // Fails if the files are unusable, and no other in this process has had good ones.
+  static Result<TlsIdentity> load(const std::string& tls_dir, const std::string& identity);
 
-  // For a new connection; valid until the next call (SSL_new takes its own reference). While the
-  // files are unusable, as in the middle of a copy, this is the last good context.
-  SSL_CTX* context();
+  TlsContext context() const;  // For a new connection.
+  Status refresh() const;      // Says why the files are unusable now.
+  // Until the first of the context's certificates ends, with the authority's.
+  std::chrono::seconds time_left() const;
 
  private:
-  TlsIdentity(std::string tls_dir, std::string identity)
-      : tls_dir_(std::move(tls_dir)), identity_(std::move(identity)) {}
-  Status refresh();
+  struct Shared;
+  explicit TlsIdentity(std::shared_ptr<Shared> shared) : shared_(std::move(shared)) {}
 
-  std::string tls_dir_;
-  std::string identity_;
-  std::string stamp_;  // Of the files that context_ was made from.
-  TlsContext context_;
+  std::shared_ptr<Shared> shared_;
 };
 
 }  // namespace tidemark::os

@@ -4,15 +4,10 @@
 #include <openssl/x509.h>
 
 #include <chrono>
-#include <string>
-
-#include "base/result.h"
 
 namespace tidemark::pki {
 
 // Negative once it has expired.
 std::chrono::seconds time_left(const X509& certificate);
-// The least of the certificates in NAME.crt and ca.crt.
-Result<std::chrono::seconds> time_left(const std::string& dir, const std::string& name);
 
 }  // namespace tidemark::pki

@@ -4,7 +4,7 @@
 #include <boost/asio/post.hpp>
 
 #include "os/scheduling.h"
-#include "pki/expiry.h"
+#include "os/tls_context.h"
 
 namespace tidemark::setup {
 namespace {
@@ -52,11 +52,15 @@ void Sentry::look() {
   checkup_->run([this](etcd::Condition condition) { note(std::move(condition)); });
 }
 
-// An election or a restart of a member is over before the next round, so a fault must show in two.
+// An election, a member's restart or a copy of files is soon over, so a fault must show twice.
 void Sentry::note(std::optional<etcd::Condition> condition) {
   admin::proto::Fitness found;
-  if (const auto left = pki::time_left(credentials_.tls_dir, credentials_.identity)) {
-    found.set_certificate_seconds_left(left->count());
+  if (const auto identity = os::TlsIdentity::load(credentials_.tls_dir, credentials_.identity)) {
+    const Status usable = identity->refresh();
+    if (std::exchange(had_unusable_files_, !usable) && !usable) {
+      found.set_certificate_problem(usable.error().message);
+    }
+    found.set_certificate_seconds_left(identity->time_left().count());
   }
   if (condition && before_) {
     admin::proto::Fitness::Etcd& etcd = *found.mutable_etcd();

@@ -38,6 +38,7 @@ class Sentry {
   std::optional<etcd::Checkup> checkup_;
   std::uint64_t rounds_ = 0;
   std::optional<etcd::Condition> before_;
+  bool had_unusable_files_ = false;
   std::thread thread_;
 };
 
