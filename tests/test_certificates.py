@@ -1,6 +1,8 @@
 """Who may talk to a node or to etcd, and who may read a node's files."""
 
+import json
 import os
+import resource
 import socket
 import ssl
 import struct
@@ -147,17 +149,32 @@ def test_a_data_folder_that_was_made_by_hand_is_closed_to_others(lab):
     assert folder.stat().st_mode & 0o777 == 0o700
 
 
+def resident_kib(pid: int) -> int:
+    return int(Path(f"/proc/{pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 10
+
+
 def test_callers_that_send_nothing_take_little_memory(lab):
     lab.up(hosts=1, volume_size="32MiB")
     node, callers = lab.members()["west-0"], 900
-    process = Path(f"/proc/{node['pid']}")
-
-    def resident_kib() -> int:
-        return int((process / "statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") >> 10
-
-    before = resident_kib()
+    before = resident_kib(node["pid"])
     with ExitStack() as connections:
         for _ in range(callers):
             connections.enter_context(socket.create_connection((node["address"], node["port"])))
         wait_until(lambda: lab.status("west")["promotable"], "an answer to a later caller")
-        assert (resident_kib() - before) / callers < 16
+        assert (resident_kib(node["pid"]) - before) / callers < 16
+
+
+def test_callers_that_send_one_byte_take_little_memory(lab):
+    lab.up(hosts=1, volume_size="32MiB")
+    node, callers = lab.members()["west-0"], 3000
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    before = resident_kib(node["pid"])
+    with ExitStack() as connections:
+        for _ in range(callers):
+            caller = socket.create_connection((node["address"], node["port"]))
+            connections.enter_context(caller).sendall(b"\x16")
+        wait_until(lambda: "west-0" in json.loads(lab.tidemark(
+            "status", site="west", json=True, details=True, local=True).stdout)["nodes"],
+            "an answer to a later caller")
+        assert (resident_kib(node["pid"]) - before) / callers < 16

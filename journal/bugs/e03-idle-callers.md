@@ -13,7 +13,10 @@ both copies then stopped for good.
 **Test.** `test_callers_that_send_nothing_take_little_memory` saw 47 KiB a caller without the fix, and demands under 16.
 `src/store/tests/read_errors_test.cc` and the simulator's disks give `EMFILE`.
 
-**What is left.** A caller that sends one byte still gets its TLS state, for the 10 s of the greeting limit. At most 4,096 do at once.
+**K34.** A caller that sent one byte still got its TLS state for 10 s, and 4,096 could at once. Now `os::Lobby` gives it to 512. Others wait, the
+newest first, and take the place of one that has had 2 s. So in a flood a true caller waits up to 2 s. Closing the oldest at once was not chosen:
+a new leader's crowd would push out its own members. Nor was waiting for a whole ClientHello, which needs no key either.
+The test is `test_callers_that_send_one_byte_take_little_memory`.
 
 **Dropped.** Bounding the waiting callers by a quarter of the limit on open files. Its test lowered a running node's limit,
 which was not permitted, and the retry makes the bound needless.

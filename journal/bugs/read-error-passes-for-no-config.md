@@ -19,6 +19,8 @@ A damaged config will not come back, so the node then takes only one that fits i
 | `find_missing_files` | The files count as missing, so the node asks for a later config first | Safe as it was |
 | `remove_stray_pieces`, `KeptCuts::open` | Leftovers stay until the next start | Safe as it was |
 
-**Cost.** A node whose config stays unreadable is silent in `status`. Only its log says why.
+**N99.** Such a node was then only silent in `status`, as it offers no service until it has a config. Its refusal of the call now carries the cause,
+so every command shows it. Answering with a status was not chosen: commands would count a node that knows nothing.
+The test is `test_status_says_why_a_node_cannot_read_its_stored_config`.
 
 **Tests.** In `old_state_test.cc`: `AConfigThatCannotBeReadIsNotReplacedByAnOlderOne`, now with a fault of a minute, and `NorIsOneThatIsDamaged`.

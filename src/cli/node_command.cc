@@ -61,6 +61,13 @@ bool is_standby(const node::Node& node, const std::string& site) {
   return wire::role_of(node.record(), site) == wire::Role::kStandby;
 }
 
+// Until it runs on a config, it offers no service that `status` could ask.
+std::string why_idle(const node::Host& host) {
+  if (host.has_node()) return "";
+  const std::string& problem = host.keeper().problem();
+  return problem.empty() ? "waits for the group's config: see its log" : problem;
+}
+
 Status run_node(const NodeOptions& options) {
   // Batches and large requests come and go many times a second; mapping each anew costs more.
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
@@ -158,6 +165,7 @@ Status run_node(const NodeOptions& options) {
   std::unique_ptr<env::Timer> rounds = world.loop.timer([&] {
     if (!end_on_failure(disk.check_in_place())) return;
     clients.follow(**server);
+    runtime.set_excuse(why_idle(*host));
     if (host->has_node()) {
       const site::Membership* membership = host->node().membership();
       // In a site of two, no other node could lead in place of this one's partner.

@@ -49,8 +49,6 @@ Connection::Connection(Transport& transport, Owner& owner, const config::Node& d
 Connection::Connection(Transport& transport, Owner& owner, std::unique_ptr<Socket> accepted)
     : Connection(transport, owner) {
   socket_ = std::move(accepted);
-  // TLS takes far more memory than a socket, so a caller gets it only once it has spoken.
-  socket_->when_readable([this] { start_tls(TlsStream::Side::kAcceptor); });
 }
 
 // The socket must be destroyed on the loop, so `done` holds it and not `work`.
@@ -68,8 +66,8 @@ Connection::Heard Connection::heard() const {
 }
 
 void Connection::start_tls(TlsStream::Side side) {
-  tls_ = std::make_shared<TlsStream>(transport_.identity.context(), socket_->descriptor(), side,
-                                     transport_.clock);
+  tls_ = std::make_shared<TlsStream>(transport_.identity.context().get(), socket_->descriptor(),
+                                     side, transport_.clock);
   if (bulk_) tune_for_bulk(socket_->descriptor(), *bulk_);
   shake_hands();
 }

@@ -50,6 +50,10 @@ class Connection {
 
   Connection(Transport& transport, Owner& owner, const config::Node& dialled);
   Connection(Transport& transport, Owner& owner, std::unique_ptr<Socket> accepted);
+  // TLS takes far more memory than a socket, so an accepted one gets it only by answer(). Call that
+  // once the caller has spoken.
+  void when_called_on(Callback<> spoken) { socket_->when_readable(std::move(spoken)); }
+  void answer() { start_tls(TlsStream::Side::kAcceptor); }
 
   void hand_to(Owner& owner) { owner_ = &owner; }
   // Leaves little unsent in the kernel, where no other stripe can take it.

@@ -5,10 +5,10 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <list>
 #include <map>
 
 #include "os/descriptor.h"
+#include "os/lobby.h"
 #include "os/signature.h"
 
 namespace tidemark::os {
@@ -39,8 +39,9 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
  public:
   TlsNetwork(const config::Config& config, const std::string& name, TlsIdentity identity,
              const env::Clock& clock, Reactor& reactor, NetworkLimits limits,
-             Introducer* introducer)
+             Introducer* introducer, const std::string* excuse)
       : config_(config),
+        excuse_(excuse),
         limits_(limits),
         transport_{clock,
                    reactor,
@@ -50,14 +51,14 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
                    {reactor, "handshakes", env::Priority::kBackground,
                     config.nodes.contains(name) ? 1 : kHandshakeThreadsOfACommand},
                    limits.greeting,
-                   introducer} {}
+                   introducer},
+        lobby_(reactor, clock, limits) {}
 
   Status open_port(const config::Address& address) {
     grow_descriptor_table();
     auto listener = transport_.reactor.listen(address, [this](std::unique_ptr<Socket> socket) {
-      if (ungreeted_.size() >= limits_.most_ungreeted) ungreeted_.pop_front();
       Owner& owner = *this;
-      ungreeted_.push_back(std::make_unique<Connection>(transport_, owner, std::move(socket)));
+      lobby_.add(std::make_unique<Connection>(transport_, owner, std::move(socket)));
     });
     TRY(listener);
     listener_ = std::move(*listener);
@@ -113,7 +114,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
   }
 
   void on_frame(Connection& from, Frame frame) override {
-    auto connection = release(from);
+    auto connection = lobby_.release(from);
     Hello hello;
     if (!hello.ParseFromString(frame.message.head)) return from.refuse("the hello is malformed");
     const Status met = take_introduction(transport_, from.peer(), frame);
@@ -123,15 +124,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
   }
 
   void on_written(Connection& /*to*/) override {}  // Only the preamble is sent before the hello.
-  void on_end(Connection& ended, Error /*error*/) override { release(ended); }
-
-  std::unique_ptr<Connection> release(const Connection& connection) {
-    const auto found =
-        std::ranges::find(ungreeted_, &connection, &std::unique_ptr<Connection>::get);
-    auto released = std::move(*found);
-    ungreeted_.erase(found);
-    return released;
-  }
+  void on_end(Connection& ended, Error /*error*/) override { lobby_.release(ended); }
 
   void open_channel(std::unique_ptr<Connection> connection, const Hello& hello) {
     const auto service = services_.find(hello.service());
@@ -155,7 +148,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
       return fmt::format("it speaks version {} of {}, and this program version {:.8}", version,
                          name, wanted);
     }
-    return "this service is not offered now";
+    return excuse_ != nullptr && !excuse_->empty() ? *excuse_ : "this service is not offered now";
   }
 
   void join(std::unique_ptr<Connection> connection, const Hello& hello) {
@@ -172,11 +165,12 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
   }
 
   const config::Config& config_;
+  const std::string* excuse_;
   NetworkLimits limits_;
   Transport transport_;
   std::map<std::string, std::shared_ptr<Acceptor>> services_;
   std::map<ChannelKey, std::weak_ptr<StripedChannel>> bulk_channels_;
-  std::list<std::unique_ptr<Connection>> ungreeted_;  // Oldest first.
+  Lobby lobby_;
   std::unique_ptr<Listener> listener_;
 };
 
@@ -185,11 +179,12 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
 Result<std::unique_ptr<env::Network>> make_network(const config::Config& config,
                                                    const std::string& identity,
                                                    const env::Clock& clock, Reactor& reactor,
-                                                   NetworkLimits limits, Introducer* introducer) {
+                                                   NetworkLimits limits, Introducer* introducer,
+                                                   const std::string* excuse) {
   auto tls = TlsIdentity::load(config.tls_dir, identity);
   TRY(tls);
   auto network = std::make_unique<TlsNetwork>(config, identity, std::move(*tls), clock, reactor,
-                                              limits, introducer);
+                                              limits, introducer, excuse);
   if (const auto node = config.nodes.find(identity); node != config.nodes.end()) {
     TRY(network->open_port(node->second.address));
   }

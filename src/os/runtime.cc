@@ -41,7 +41,7 @@ class SystemRuntime final : public Runtime {
     TRY(clock);
     clock_ = std::move(*clock);
     reactor_ = Reactor::create(*clock_);
-    auto network = make_network(config, identity, *clock_, *reactor_, {}, introducer);
+    auto network = make_network(config, identity, *clock_, *reactor_, {}, introducer, &excuse_);
     TRY(network);
     network_ = std::move(*network);
     return {};
@@ -51,6 +51,7 @@ class SystemRuntime final : public Runtime {
   env::Poller& loop() override { return *reactor_; }
   env::Disk& disk() override { return disk_; }
   env::Network& network() override { return *network_; }
+  void set_excuse(std::string excuse) override { excuse_ = std::move(excuse); }
 
   void on_signal(int number, Callback<> handler) override {
     reactor_->on_signal(number, std::move(handler));
@@ -60,6 +61,7 @@ class SystemRuntime final : public Runtime {
 
  private:
   Disk disk_;
+  std::string excuse_;
   std::unique_ptr<env::Clock> clock_;
   std::unique_ptr<Reactor> reactor_;
   std::unique_ptr<env::Network> network_;

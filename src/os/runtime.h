@@ -27,6 +27,8 @@ class Runtime {
   virtual env::Poller& loop() = 0;
   virtual env::Disk& disk() = 0;
   virtual env::Network& network() = 0;
+  // What callers are told while a service is not offered. Empty: only that.
+  virtual void set_excuse(std::string excuse) = 0;
 
   virtual void on_signal(int number, Callback<> handler) = 0;
   // Runs the loop on this thread until stop(). May be called again afterwards.
