@@ -1,5 +1,6 @@
 #include "watch/http.h"
 
+#include <netinet/tcp.h>
 #include <pthread.h>
 #include <unistd.h>
 
@@ -21,7 +22,7 @@ using asio::ip::tcp;
 using boost::system::error_code;
 
 constexpr std::size_t kMostConnections = 32;
-constexpr Nanos kPauseBetweenAccepts = 10ms;
+constexpr Nanos kPauseAfterAFailure = 10ms;
 constexpr Nanos kPatience = 10s;
 constexpr std::uint32_t kMostHeaderBytes = 8 * kKiB;
 constexpr int kNice = 5;
@@ -91,6 +92,10 @@ class Server final : public HttpServer {
     auto acceptors = os::listen_on(context_, address);
     TRY(acceptors);
     for (tcp::acceptor& one : *acceptors) {
+      // The kernel holds a caller until it has asked, so a crowd of checks pushes out none of its
+      // own.
+      const int seconds = kPatience / 1s;
+      setsockopt(one.native_handle(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &seconds, sizeof seconds);
       accept(ports_.emplace_back(std::move(one), asio::steady_timer(context_)));
     }
     thread_ = std::thread([this] {
@@ -114,8 +119,11 @@ class Server final : public HttpServer {
 
   void accept(Port& port) {
     port.acceptor.async_accept([this, &port](error_code error, tcp::socket socket) {
-      if (!error) admit(std::move(socket));
-      port.pause.expires_after(kPauseBetweenAccepts);
+      if (!error) {
+        admit(std::move(socket));
+        return accept(port);
+      }
+      port.pause.expires_after(kPauseAfterAFailure);
       port.pause.async_wait([this, &port](error_code) { accept(port); });
     });
   }

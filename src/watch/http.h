@@ -1,6 +1,6 @@
 // A read-only HTTP server on one low-priority thread of its own.
 //
-// Bounds: 100 new connections a second, 32 open (the oldest makes room), one request on each,
+// Bounds: 32 open connections (the oldest makes room), one request on each,
 // 8 KiB of headers, no body, and 10 s from accept to close.
 #pragma once
 

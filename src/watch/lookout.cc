@@ -41,9 +41,9 @@ View Lookout::look(Viewer viewer) {
   // At most one request is on its way, so a loop that hangs delays only one look.
   if (!is_wanted_ && now - wanted_at_ >= kLeastTimeBetweenLooks) {
     is_wanted_ = true;
-    wanted_at_ = now;
     env_.loop.post(lifetime_.guard([this] { refresh(); }));
     renewed_.wait_for(lock, kPatience, [this] { return !is_wanted_ || is_closed_; });
+    wanted_at_ = env_.clock.boot();
   }
   const std::shared_ptr<const View> last = view_;
   lock.unlock();

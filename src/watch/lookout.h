@@ -44,7 +44,7 @@ class Lookout {
   std::shared_ptr<const View> view_;
   Timeline timeline_;
   Nanos page_open_until_{};
-  Nanos wanted_at_{};  // When a look last asked the loop for a new view.
+  Nanos wanted_at_{};  // When a look last waited. Other requests get their turn after that.
   bool is_wanted_ = false;
   bool is_closed_ = false;
   std::set<std::string> served_;

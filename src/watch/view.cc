@@ -43,6 +43,11 @@ void Timeline::add(const admin::Outlook& outlook) {
 std::vector<std::string> lookouts_of(const config::Config& config, const std::string& site) {
   std::vector<std::string> nodes = config.nodes_of(site);
   std::erase_if(nodes, [&](const auto& node) { return !config.nodes.at(node).http_address; });
+  if (nodes.empty()) return nodes;
+  const std::string& rack = config.nodes.at(nodes.front()).rack;
+  std::stable_partition(nodes.begin() + 1, nodes.end(), [&](const std::string& node) {
+    return rack.empty() || config.nodes.at(node).rack != rack;
+  });
   nodes.resize(std::min(nodes.size(), kLookouts));
   return nodes;
 }

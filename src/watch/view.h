@@ -40,7 +40,8 @@ class Timeline {
   std::deque<Point> points_;
 };
 
-// The nodes that survey the group all the time: the site's first two that have an http_address.
+// The two nodes that survey the group all the time. Of those that have an http_address, they are
+// the site's first, and the next in another rack if there is one.
 std::vector<std::string> lookouts_of(const config::Config& config, const std::string& site);
 
 }  // namespace tidemark::watch

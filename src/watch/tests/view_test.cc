@@ -55,6 +55,19 @@ class Watching : public testing::Test {
   admin::Answers answers_;
 };
 
+TEST(Lookouts, AreNotBothInOneRack) {
+  config::Config config = two_shards();
+  for (const char* name : {"a", "b", "c", "d"}) {
+    config.nodes[name] = {.name = name, .site = "east"};
+    config.nodes[name].http_address.emplace();
+  }
+  EXPECT_THAT(lookouts_of(config, "east"), testing::ElementsAre("a", "b"));
+  for (auto& [name, node] : config.nodes) node.rack = "one";
+  EXPECT_THAT(lookouts_of(config, "east"), testing::ElementsAre("a", "b"));
+  config.nodes["d"].rack = "two";
+  EXPECT_THAT(lookouts_of(config, "east"), testing::ElementsAre("a", "d"));
+}
+
 TEST_F(Watching, TimeLeftGoesByTheNetDrainAndNotByWhatIsShipped) {
   answer("a", 1000, 0);
   EXPECT_FALSE(progress_at(0s).drain_rate);
