@@ -37,8 +37,10 @@ def test_init_spreads_800_volumes_and_gives_each_host_only_its_own_keys(group):
     assert {len(shard["databases"]) for shard in shards} == {6, 7}
     assert sorted(shard["home"]["west"] for shard in shards) == sorted(
         3 * [f"west-{i}" for i in range(20)])
-    exports = run(BIN / "tidemark", "exports", config=group.dir / "cluster.toml", site="west")
-    assert len(exports.stdout.splitlines()) == 800
+    # It has no such key, so it calls nobody.
+    checked = run(BIN / "tidemark", "doctor", config=group.dir / "cluster.toml", name="nobody",
+                  check=False)
+    assert has_finding(checked, "ok", "config", "60 shards, 800 volumes")
 
     def keys(bundle):
         return sorted(path.stem for path in (group.dir / bundle).rglob("*.key"))
@@ -385,3 +387,15 @@ def test_a_file_behind_a_loop_device_is_not_adopted(device, group, tmp_path):
     group.start_node("east-0")
     assert group.processes["east-0"].wait(60) == 1
     assert f"is in use by {device}" in (group.scratch / "east-0.log").read_text()
+
+
+def test_a_renewed_bundle_has_each_etcd_members_address_and_keeps_other_edits(group):
+    group.init()
+    old, config = group.hosts["west"][1], group.dir / "cluster.toml"
+    new = old.rpartition(".")[0] + ".41"
+    settings = group.dir / "hosts" / group.hosts["west"][2] / "etcd.env"
+    edited = settings.read_text().replace('"warn"', '"info"')
+    settings.write_text(edited)
+    config.write_text(config.read_text().replace(old, new))
+    run(BIN / "tidemark", "certs", "renew", dir=group.dir)
+    assert settings.read_text() == edited.replace(old, new) != edited

@@ -114,7 +114,10 @@ Status add_to_bundle(const Holder& holder, const config::Config& config, const f
   TRY(admitted);
   TRY(replace_file(holder.bundle / kEtcdIssuers, *admitted));
   const fs::path settings = holder.bundle / "etcd.env";
-  return fs::exists(settings) ? Status{} : replace_file(settings, holder.etcd_settings);
+  if (!fs::exists(settings)) return replace_file(settings, holder.etcd_settings);
+  const auto present = read_file(settings);
+  TRY(present);
+  return replace_file(settings, with_members_of(holder.etcd_settings, *present));
 }
 
 // A host would start etcd on it, as a member that its site no longer has.

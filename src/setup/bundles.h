@@ -19,8 +19,9 @@ namespace tidemark::setup {
 Result<config::Config> make_group_folder(const std::string& dir, const std::string& config_text);
 
 // Certifies every holder in the folder's config for `life` from now, and brings each bundle's
-// certificates and config up to date. Keys and etcd.env are kept. Safe to repeat after a failure.
-// It copies no config, and fails, if that would undo edits to the operator's.
+// certificates and config up to date. Keys are kept, and so is etcd.env, but for its list of
+// members. Safe to repeat after a failure. It copies no config, and fails, if that would undo edits
+// to the operator's.
 Result<config::Config> renew_bundles(const std::string& dir, std::chrono::days life);
 
 }  // namespace tidemark::setup

@@ -1,9 +1,11 @@
 #include "setup/etcd_settings.h"
 
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 #include <arpa/inet.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <filesystem>
 
 #include "config/address.h"
@@ -84,6 +86,16 @@ std::string etcd_settings(const config::Config& config, const config::Site& site
   set("LOGGER", "zap");
   set("LOG_LEVEL", "warn");
   return text;
+}
+
+std::string with_members_of(const std::string& fresh, const std::string& settings) {
+  auto lists_members = [](const std::string& line) {
+    return line.starts_with("ETCD_INITIAL_CLUSTER=");
+  };
+  const std::vector<std::string> fresh_lines = absl::StrSplit(fresh, '\n');
+  std::vector<std::string> lines = absl::StrSplit(settings, '\n');
+  std::ranges::replace_if(lines, lists_members, *std::ranges::find_if(fresh_lines, lists_members));
+  return fmt::to_string(fmt::join(lines, "\n"));
 }
 
 }  // namespace tidemark::setup

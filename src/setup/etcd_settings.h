@@ -16,5 +16,7 @@ std::string etcd_member_name(const config::Site& site, std::size_t member);
 // Peers use the port after the client port. The TLS files are named relative to the bundle.
 std::string etcd_settings(const config::Config& config, const config::Site& site,
                           std::size_t member);
+// `settings`, which the operator may have edited, with the list of members that `fresh` has.
+std::string with_members_of(const std::string& fresh, const std::string& settings);
 
 }  // namespace tidemark::setup
