@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "config/quantity.h"
-#include "pace/pacer.h"
+#include "pace/cap.h"
 
 namespace tidemark::cli {
 namespace {
@@ -21,7 +21,7 @@ Status set_limit(const Invocation& invocation, const std::string& rate) {
   const auto session = Session::open(invocation);
   TRY(session);
   TRY((*session)->await<Status>(
-      [&](auto done) { pace::set_cap((*session)->env().etcd, cap, done); }));
+      [&](auto done) { pace::set_cap((*session)->env(), invocation.site, cap, done); }));
   if ((*session)->look_at(invocation.site).role != wire::Role::kSource && cap.value_or(0) != 0) {
     fmt::print(stderr,
                "tidemark: site {} is not the source, so this caps nothing until it is promoted\n",

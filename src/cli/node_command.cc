@@ -17,6 +17,7 @@
 #include "os/cores.h"
 #include "os/folder_lock.h"
 #include "os/held_disk.h"
+#include "pace/cap_keeper.h"
 #include "setup/devices.h"
 #include "setup/reserve.h"
 #include "setup/sentry.h"
@@ -109,6 +110,7 @@ Status run_node(const NodeOptions& options) {
   setup::DeviceClaims devices(self.name);
   setup::Sentry sentry(session.config(), self.name);
   setup::Reserve reserve(world, self.data_dir);
+  pace::CapKeeper etcd(world, self.site, self.data_dir);
   std::optional<node::Host> host;
   ClientLog clients(log);
   std::unique_ptr<watch::Watch> watch;
@@ -128,7 +130,8 @@ Status run_node(const NodeOptions& options) {
     if (!started) std::ignore = end_on_failure(std::unexpected(started.error()));
   };
   host.emplace(
-      world, session.changing_config(), std::move(*seat),
+      env::Env{world.clock, world.loop, disk, world.network, etcd, log}, session.changing_config(),
+      std::move(*seat),
       node::Host::Events{[&](const config::Config& next) { return devices.check(next); },
                          [&](const config::Config& first) {
                            setup::wait_for_devices(first, self.name);

@@ -2,27 +2,18 @@
 
 #include <algorithm>
 
-#include "wire/register.h"
+#include "pace/cap.h"
+#include "wire/pack.h"
 
 namespace tidemark::pace {
 namespace {
 
-constexpr const char* kCapKey = "bandwidth-cap";
-constexpr std::uint32_t kCapFormat = 1;
 constexpr Nanos kGrantInterval = 10ms;
 constexpr Nanos kCapInterval = 1s;
 constexpr Nanos kStuckAfter = 3s;
 constexpr std::uint64_t kLeastUsefulRate = 64 * kKiB;  // A second. It pays for a batch in time.
 
 }  // namespace
-
-void set_cap(env::Etcd& etcd, std::optional<std::uint64_t> cap, Callback<Status> done) {
-  proto::Cap value;
-  value.set_is_set(cap.has_value());
-  value.set_bytes_per_second(cap.value_or(0));
-  wire::change_key<proto::Cap>(
-      etcd, kCapKey, kCapFormat, [value](const proto::Cap&) { return value; }, std::move(done));
-}
 
 Pacer::Pacer(env::Env env, std::set<std::string> site_nodes, std::set<std::string> shards,
              std::uint64_t configured_cap)

@@ -21,9 +21,6 @@ constexpr std::int64_t slowdown(std::size_t shards) {
   return 1 + static_cast<std::int64_t>(shards) / 100;
 }
 
-// Changes the cap of a running site. None: go back to the config's. Zero: no limit.
-void set_cap(env::Etcd& etcd, std::optional<std::uint64_t> cap, Callback<Status> done);
-
 class Pacer {
  public:
   Pacer(env::Env env, std::set<std::string> site_nodes, std::set<std::string> shards,

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "fake/world.h"
+#include "pace/cap.h"
 #include "pace/client.h"
 
 namespace tidemark::pace {
@@ -87,7 +88,7 @@ class Pacing : public testing::Test {
     return link.delivered_bytes / to_seconds(time);
   }
   void limit(std::uint64_t cap) {
-    set_cap(leader.env().etcd, cap, [](const Status& done) { EXPECT_TRUE(done); });
+    set_cap(leader.env(), "east", cap, [](const Status& done) { EXPECT_TRUE(done); });
     world.run_for(3s);
   }
 

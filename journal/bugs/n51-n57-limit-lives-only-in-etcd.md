@@ -1,0 +1,19 @@
+# N51, N57: `limit` lived only in etcd
+
+**Who found it.** The testers of operations and of guards.
+
+**How it showed.** An empty etcd lifted the cap in silence. And another group's operator, under the same authority, could set it.
+
+**Cause.** Every other order goes over a channel, where each node checks the group (`Connection::check_peer`). `limit` only wrote a key in etcd, which
+looks at no group, and no node stored it.
+
+**Fix.** A command refuses another group's certificate before it does anything. `limit` signs the cap. Each node's `pace::CapKeeper` checks that
+as it would an epoch, stores the cap, answers the pacer from its own copy, and gives it back to an etcd that has lost it.
+
+**Not chosen.** Demanding a signature always, which would lift a cap that 0.2.0 set. Passing the cap on in the pacer's messages: a standby has none.
+
+**Cost.** Each node reads one key a second. An upgraded node ignores `limit` from an older program, and logs that.
+
+**What is left.** A node with an empty disk takes whatever etcd has. The simulator's nodes run without the keeper.
+
+**Tests.** `tests/test_limit.py` and `test_another_groups_operator_cannot_limit_the_link`.
