@@ -1,7 +1,12 @@
 #include "os/cores.h"
 
+#include <pthread.h>
+#include <unistd.h>
+
 #include <atomic>
+#include <csignal>
 #include <mutex>
+#include <thread>
 
 namespace tidemark::os {
 namespace {
@@ -12,6 +17,20 @@ std::mutex mutex;
 cpu_set_t all_cores;
 bool are_apart = false;
 std::atomic<int> changes = 0;
+
+// A thread that is never moved, so that it has the cores which a cpuset or taskset gives.
+pthread_t start_witness() {
+  std::thread witness([] {
+    sigset_t all{};
+    sigfillset(&all);
+    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    while (true) pause();
+  });
+  const pthread_t handle = witness.native_handle();
+  pthread_setname_np(handle, "cores");
+  witness.detach();
+  return handle;
+}
 
 }  // namespace
 
@@ -30,8 +49,12 @@ cpu_set_t share_of(const cpu_set_t& all, env::Priority priority) {
 void set_cores_apart(bool is_wanted) {
   {
     const std::scoped_lock lock(mutex);
-    if (is_wanted == are_apart) return;
-    if (is_wanted && sched_getaffinity(0, sizeof all_cores, &all_cores) != 0) return;
+    if (!is_wanted && !are_apart) return;
+    static const pthread_t witness = start_witness();
+    cpu_set_t given{};
+    if (pthread_getaffinity_np(witness, sizeof given, &given) != 0) return;
+    if (is_wanted == are_apart && CPU_EQUAL(&given, &all_cores)) return;
+    all_cores = given;
     are_apart = is_wanted;
     ++changes;
   }

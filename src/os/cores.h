@@ -13,8 +13,8 @@ namespace tidemark::os {
 // The part of `all` for such a thread. All of them, if they are too few to divide.
 cpu_set_t share_of(const cpu_set_t& all, env::Priority priority);
 
-// For the whole process; call it on the loop. The cores are those that it has when they are set
-// apart. A node that has no clients to serve is better off with every core for everything.
+// For the whole process; call it on the loop, again and again, to follow a cpuset or `taskset -a`.
+// A node that has no clients to serve is better off with every core for everything.
 void set_cores_apart(bool is_wanted);
 // Moves the calling thread, if the cores have been divided or joined since it last called.
 void keep_to_cores_of(env::Priority priority);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <filesystem>
 #include <future>
 #include <vector>
 
@@ -63,6 +64,27 @@ TEST(Cores, ANodeThatStopsServingHasThemAllAgain) {
     EXPECT_EQ(own_cores(), all);
     EXPECT_EQ(cores_of_a_new_thread(kBackground), all);
   }
+}
+
+// As `taskset -a` does.
+void give_every_thread(const Cores& cores) {
+  cpu_set_t set{};
+  for (const int core : cores) CPU_SET(core, &set);
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    sched_setaffinity(std::stoi(task.path().filename()), sizeof set, &set);
+  }
+}
+
+TEST(Cores, ThoseThatAreGivenOrTakenLaterAreFollowed) {
+  const Cores all = own_cores();
+  set_cores_apart(true);
+  for (const Cores& given : {Cores{all.back()}, all}) {
+    give_every_thread(given);
+    set_cores_apart(true);
+    EXPECT_EQ(own_cores(), share(given, kUrgent));
+    EXPECT_EQ(cores_of_a_new_thread(kBackground), share(given, kBackground));
+  }
+  set_cores_apart(false);
 }
 
 }  // namespace
