@@ -61,7 +61,8 @@ def test_a_node_answers_two_proxies_checks_of_each_database(lab: Lab) -> None:
             for check in checks:
                 check.sendall(b"GET /serves/db000 HTTP/1.0\r\n\r\n")
             assert fetch(host, "/serves/db000")[0] == 200, "no answer behind the others"
-            return all(b" 200 " in check.recv(1000) for check in checks)
+            answers = [check.recv(1000) for check in checks]
+        return all(b" 200 " in answer for answer in answers)
 
     def passes_unbroken() -> bool:
         try:

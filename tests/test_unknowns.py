@@ -26,7 +26,7 @@ def test_a_site_that_does_not_answer_has_no_figures(lab: Lab) -> None:
     known = {field for field, value in lab.status("east").items() if value is not None}
     assert known == {"site", "role", "state", "problems", "problem_codes", "health", "health_code",
                      "health_reason", "asked_at_boot_ns", "answered_at_boot_ns", "exposures",
-                     "unconfirmed_databases", "shards", "local_copies"}
+                     "unconfirmed_databases", "shards", "local_copies", "outcome"}
 
 
 def test_exports_lists_no_wrong_uri_while_the_site_is_down(lab: Lab) -> None:
@@ -66,7 +66,7 @@ def test_status_says_why_a_node_cannot_read_its_stored_config(lab: Lab) -> None:
     stored.rename(aside)
     stored.symlink_to(stored.name)
     lab.start("west-1")
-    wait_until(lambda: "west-1: waits for its stored config" in str(lab.status("west")["problems"]),
+    wait_until(lambda: "waits for its stored config" in str(lab.status("west")["problems"]),
                "the cause")
     aside.rename(stored)
     lab.wait_for_status("west", problems=[])

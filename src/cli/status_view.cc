@@ -153,9 +153,10 @@ Json standing_of(const admin::SiteStatus& status) {
 
 // Sums and lists over the nodes that answer. Over none, they are not zero or empty, but unknown.
 constexpr std::array kFromTheNodes{
-    "committed_cut",       "newest_cut",        "left_behind",    "unprotected_volumes",
-    "unconfirmed_volumes", "pending_volumes",   "drill",          "bad_blocks",
-    "bad_blocks_found",    "bad_blocks_mended", "disputed_files", "bytes_without_checksums"};
+    "committed_cut",           "newest_cut",        "left_behind",    "unprotected_volumes",
+    "unconfirmed_volumes",     "pending_volumes",   "drill",          "bad_blocks",
+    "bad_blocks_found",        "bad_blocks_mended", "disputed_files", "bytes_without_checksums",
+    "certificate_seconds_left"};
 
 Json unserved_databases_of(const admin::Outlook& outlook) {
   const bool is_unknown =
