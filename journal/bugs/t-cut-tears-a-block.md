@@ -14,4 +14,20 @@ capacity is 2 KiB short of a whole number of blocks.
 **Zeroes with `NO_HOLE`** went in steps of 128 KiB from the request's offset, and so were parted inside blocks too. The steps now end on the volume's
 own edges: `NbdSession.NoHoleIsPartedOnlyBetweenBlocks`.
 
-**What is left.** A request that does not begin on a block's edge is still parted inside blocks, between its sectors.
+## A cut tore a request (K25)
+
+Blocks were whole then, but a cut still fell between the parts of a large write, of `NO_HOLE` zeroes, or of an unaligned zeroing of over 1 MiB.
+
+**Fix.** `cut/parted_requests`: a cut inside a request waits, and moves to the request's end. The request had arrived before the cut, and nothing
+else enters the journal meanwhile, so the order holds. The widener reads both edges first, and passes its three changes on through `Export::as_one`.
+`NO_HOLE` zeroes the whole range in one record before it writes, so its steps change no content.
+
+**Rejected.** Moving the cut back to the request's start, or dropping it: a journal that is smaller than the write must ship the first parts, and a
+stream of such writes would leave no cut at all. Making `NO_HOLE` one change: it would hold the shard's other writes for up to 4 GiB.
+
+**Cost.** Such a cut completes as much later as the rest of the write takes. `NO_HOLE` frees the range before it fills it.
+
+**Tests.** `test_cuts_go_on_under_large_requests_and_tear_none`, `SwitchedGate.ACutInsideAPartedRequestWaitsAndTakesInTheRest`,
+`FrontendTest.ACutInsideAnUnalignedZeroingOrAPartedWriteMovesToItsEnd`, and `NbdSession.NoHoleChangesAllOfItsContentInOneStep`, which replaces `NoHoleIsPartedOnlyBetweenBlocks`.
+
+**What is left.** If the node stops between the parts, the request fails and the source keeps those that it has, as a disk would. Later cuts copy that.

@@ -50,6 +50,8 @@ class Export {
   // Both trim and write-zeroes.
   virtual void zero(std::uint64_t offset, std::uint64_t length, bool fua,
                     Callback<Status> done) = 0;
+  // Calls `changes` at once. What it changes on this export is one request, which no cut may part.
+  virtual void as_one(Callback<> changes) { changes(); }
   // Covers writes answered on every connection.
   virtual void flush(Callback<Status> done) = 0;
   // Consecutive runs from `offset`: at least one, and no further than `length`.
@@ -64,6 +66,8 @@ class Catalog {
   virtual std::vector<std::string> names() const = 0;
   // An error's message goes to the client. Code ENOENT: no such export; any other: refused now.
   virtual Result<std::shared_ptr<Export>> open(const std::string& name) = 0;
+  // Whether that is a name for this host's kernel, which reaches the Unix socket through no proxy.
+  virtual bool is_for_the_kernel(const std::string& /*name*/) const { return false; }
 };
 
 }  // namespace tidemark::nbd

@@ -23,7 +23,7 @@ std::size_t cost_of(const Request& request) {
   return kRequestOverheadBytes + request.payload_bytes();
 }
 
-// Parts meet on the edges of blocks, so that a cut between two tears none.
+// Parts meet on the edges of blocks.
 Request part_of(Request request, std::uint32_t done, std::uint32_t most) {
   request.offset += done;
   request.length = std::min<std::uint32_t>(most - request.offset % most, request.length - done);
@@ -177,7 +177,8 @@ Session::Step Session::step_request() {
 }
 
 // Export::zero may leave a hole, so zeroes that must be allocated are written out. The request
-// stays at the front meanwhile, under the same bounds and order as a series of writes.
+// stays at the front meanwhile, under the same bounds and order as a series of writes. The whole
+// range is zeroed first, so that those change no content, and no cut or crash tears the request.
 Session::Step Session::step_fill(const Request& request) {
   const std::uint32_t length = part_of(request, fill_->passed_on, kFillBytes).length;
   if (length == 0 || !fill_->status) {
@@ -192,17 +193,22 @@ Session::Step Session::step_fill(const Request& request) {
   }
   if (!reserve(request, kRequestOverheadBytes + length)) return Wants::kRoom;
   TRY(take_place_in_order(request));
+  ++fill_->unanswered;
+  const bool fua = request.has(command_flag::kFua);
+  auto done = [self = shared_from_this(), slot = occupy_slot(request)](const Status& status) {
+    --self->fill_->unanswered;
+    if (!status) self->fill_->status = status;
+    self->free_slot(slot);
+    self->settle();
+  };
+  if (!std::exchange(fill_->is_zeroed, true)) {
+    terms_.volume->zero(request.offset, request.length, fua, std::move(done));
+    return std::nullopt;
+  }
   static const Bytes kZeroes(kFillBytes, '\0');
   const std::uint64_t offset = request.offset + fill_->passed_on;
   fill_->passed_on += length;
-  ++fill_->unanswered;
-  terms_.volume->write(offset, ByteView(kZeroes).substr(0, length), request.has(command_flag::kFua),
-                       [self = shared_from_this(), slot = occupy_slot(request)](Status status) {
-                         --self->fill_->unanswered;
-                         if (!status) self->fill_->status = std::move(status);
-                         self->free_slot(slot);
-                         self->settle();
-                       });
+  terms_.volume->write(offset, ByteView(kZeroes).substr(0, length), fua, std::move(done));
   return std::nullopt;
 }
 

@@ -110,6 +110,7 @@ class Session : public std::enable_shared_from_this<Session> {
   };
   // The write-zeroes at the front of the inbox, while it is passed on as plain writes.
   struct Fill {
+    bool is_zeroed = false;
     std::uint32_t passed_on = 0;
     std::size_t unanswered = 0;
     Status status;

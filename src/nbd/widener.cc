@@ -13,6 +13,23 @@ bool is_aligned(std::uint64_t offset, std::uint64_t length) {
   return (offset | length) % kSectorBytes == 0;
 }
 
+// The answer waits for all three changes, so that none lands after it.
+void write_around_zeroes(Export& volume, std::uint64_t offset, ByteView sectors, std::uint64_t gap,
+                         bool fua, Callback<Status> done) {
+  const auto outcome = std::make_shared<Status>();
+  const auto one_done =
+      join(3, [outcome, done = std::move(done)](const Status&) mutable { done(*outcome); });
+  const auto part_done = [outcome, one_done](Status status) {
+    if (!status) *outcome = std::move(status);
+    one_done();
+  };
+  volume.as_one([&] {
+    volume.write(offset, sectors.substr(0, kSectorBytes), fua, part_done);
+    volume.zero(offset + kSectorBytes, gap, fua, part_done);
+    volume.write(offset + kSectorBytes + gap, sectors.substr(kSectorBytes), fua, part_done);
+  });
+}
+
 }  // namespace
 
 class Widener::Front final : public Export {
@@ -63,23 +80,8 @@ class Widener::Front final : public Export {
     if (bytes_to_write_for_zeroes(offset, length) != 0) {
       return write(offset, Bytes(length, '\0'), fua, std::move(done));
     }
-    const std::uint64_t end = offset + length;
-    const std::uint64_t whole_begin = round_up(offset);
-    const std::uint64_t whole_end = round_down(end);
-    // The answer waits for all three parts, so that none lands after it.
-    const auto outcome = std::make_shared<Status>();
-    const auto one_done =
-        join(3, [outcome, done = std::move(done)](const Status&) mutable { done(*outcome); });
-    const auto part_done = [outcome, one_done](Status status) {
-      if (!status) *outcome = std::move(status);
-      one_done();
-    };
-    const auto write_zeroes = [&](std::uint64_t from, std::uint64_t to) {
-      from == to ? one_done() : write(from, Bytes(to - from, '\0'), fua, part_done);
-    };
-    write_zeroes(offset, whole_begin);
-    zero(whole_begin, whole_end - whole_begin, fua, part_done);
-    write_zeroes(whole_end, end);
+    const std::uint64_t gap = round_up(offset + length) - round_down(offset) - 2 * kSectorBytes;
+    widener_->write(volume_, offset, Bytes(length - gap, '\0'), fua, std::move(done), gap);
   }
 
  private:
@@ -103,17 +105,18 @@ bool Widener::is_free(std::uint64_t offset, std::uint64_t length) const {
 }
 
 void Widener::write(std::shared_ptr<Export> volume, std::uint64_t offset, ByteView data, bool fua,
-                    Callback<Status> done) {
+                    Callback<Status> done, std::uint64_t gap) {
   const std::uint64_t begin = round_down(offset);
   const std::uint64_t end = round_up(offset + data.size());
-  Write write{.offset = offset, .length = data.size(), .fua = fua, .done = std::move(done)};
+  Write write{
+      .offset = offset, .length = data.size(), .fua = fua, .done = std::move(done), .gap = gap};
   write.sectors.reserve(end - begin);
   write.sectors.append(offset - begin, '\0').append(data).resize(end - begin);
   if (begin != offset) write.edges.push_back({begin});
   if (end != offset + data.size() && (write.edges.empty() || end - begin > kSectorBytes)) {
-    write.edges.push_back({end - kSectorBytes});
+    write.edges.push_back({end + gap - kSectorBytes});
   }
-  add({std::move(volume), begin, end, true, std::move(write)});
+  add({std::move(volume), begin, end + gap, true, std::move(write)});
 }
 
 void Widener::add(Waiting waiting) {
@@ -159,6 +162,11 @@ void Widener::step(Place place) {
   if (front != 0) write->edges.front().rest.copy(sectors->data(), front);
   if (back != 0) {
     write->edges.back().rest.copy(&(*sectors)[front + write->length], back, kSectorBytes - back);
+  }
+  if (write->gap != 0) {
+    write_around_zeroes(*volume, place->begin, *sectors, write->gap, write->fua,
+                        std::move(write->done));
+    return leave(place, {});
   }
   auto done = [sectors, done = std::move(write->done)](Status status) mutable {
     done(std::move(status));

@@ -18,8 +18,8 @@ inline constexpr std::uint64_t kSectorBytes = 512;  // Every export's size is a 
 // A larger write is lent. It is more than the scratch buffer of a session holds.
 inline constexpr std::size_t kMostBytesInOneGo = 1 * kMiB;
 
-// An unaligned trim or zeroing up to that size becomes one write, so that no cut tears it. This
-// gives the memory that it then takes, or zero.
+// An unaligned trim or zeroing up to that size becomes one write. This gives the memory that it
+// then takes, or zero.
 constexpr std::uint64_t bytes_to_write_for_zeroes(std::uint64_t offset, std::uint64_t length) {
   return (offset | length) % kSectorBytes != 0 && length <= kMostBytesInOneGo ? length : 0;
 }
@@ -27,7 +27,7 @@ constexpr std::uint64_t bytes_to_write_for_zeroes(std::uint64_t offset, std::uin
 // Make it with make_shared.
 class Widener : public std::enable_shared_from_this<Widener> {
  public:
-  // A change fails, whole or in part, if the rest of a sector cannot be read.
+  // A change fails whole if the rest of a sector cannot be read.
   std::shared_ptr<Export> in_front_of(std::shared_ptr<Export> volume);
 
  private:
@@ -45,6 +45,7 @@ class Widener : public std::enable_shared_from_this<Widener> {
     bool fua = false;
     Callback<Status> done;
     std::vector<Edge> edges;
+    std::uint64_t gap = 0;  // Of a long zeroing: the zeroes that lie between its two `sectors`.
   };
   struct Waiting {
     std::shared_ptr<Export> volume;
@@ -60,7 +61,7 @@ class Widener : public std::enable_shared_from_this<Widener> {
 
   bool is_free(std::uint64_t offset, std::uint64_t length) const;
   void write(std::shared_ptr<Export> volume, std::uint64_t offset, ByteView data, bool fua,
-             Callback<Status> done);
+             Callback<Status> done, std::uint64_t gap = 0);
   void add(Waiting waiting);
   void run(Place place);
   void step(Place place);

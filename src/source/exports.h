@@ -26,6 +26,7 @@ class ForwardingExport : public nbd::Export {
   void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
     inner_->zero(offset, length, fua, std::move(done));
   }
+  void as_one(Callback<> changes) override { inner_->as_one(std::move(changes)); }
   void flush(Callback<Status> done) override { inner_->flush(std::move(done)); }
   void block_status(std::uint64_t offset, std::uint64_t length,
                     Callback<Result<std::vector<nbd::Run>>> done) override {

@@ -109,6 +109,8 @@ class Frontend::Volume : public nbd::Export {
     frontend_->change({{id_, offset, length}, {}, std::move(done)});
   }
 
+  void as_one(Callback<> changes) override { frontend_->as_one(std::move(changes)); }
+
   // Whatever was answered is durable.
   void flush(Callback<Status> done) override {
     if (is_withdrawn()) return done(withdrawn());
@@ -149,6 +151,9 @@ std::shared_ptr<nbd::Export> Frontend::open(VolumeId volume) {
 
 void Frontend::withdraw(VolumeId volume) {
   ++withdrawals_[volume];
+  if (gate_ != nullptr && !blocked_.empty() && blocked_.front().change.extent.volume == volume) {
+    gate_->end_parts();
+  }
   std::vector<Callback<Status>> refused;
   for (Blocked& blocked : std::exchange(blocked_, {})) {
     if (blocked.change.extent.volume == volume) {
@@ -164,16 +169,37 @@ void Frontend::withdraw(VolumeId volume) {
 void Frontend::change(Change change) {
   if (store_ == nullptr) return change.done(std::unexpected(closed_because_));
   if (change.extent.length == 0) return change.done({});
-  if (blocked_.empty() && try_append(change)) return;
+  if (blocked_.empty() && !is_gathering_ && try_append(change)) return;
   if (change.is_lent) return blocked_.push_back({std::move(change), nullptr});
   auto copy = std::make_unique<Bytes>(change.data);
   change.data = *copy;
   blocked_.push_back({std::move(change), std::move(copy)});
 }
 
+void Frontend::as_one(Callback<> changes) {
+  const std::size_t first = blocked_.size();
+  is_gathering_ = true;
+  changes();
+  is_gathering_ = false;
+  for (std::size_t at = first; at + 1 < blocked_.size(); ++at) {
+    blocked_[at].change.has_sequel = true;
+  }
+  if (first == 0) append_blocked();
+}
+
+void Frontend::append_blocked() {
+  while (!blocked_.empty() && try_append(blocked_.front().change)) {
+    auto readers = std::move(blocked_.front().readers);
+    blocked_.pop_front();
+    for (Callback<Status>& read : readers) {
+      read(store_ != nullptr ? Status{} : std::unexpected(closed_because_));
+    }
+  }
+}
+
 bool Frontend::try_append(Change& change) {
-  // A write goes in whole, so that no cut tears it, unless it is too large for the journal.
-  // Its parts are then whole blocks.
+  // A write goes in whole, unless it is too large for the journal. Its parts are then whole blocks,
+  // and no other change comes between them.
   const std::uint64_t most = store_->capacity() / 4 / store::kBlockBytes * store::kBlockBytes;
   const bool is_zero = change.data.empty();
   do {
@@ -193,7 +219,10 @@ bool Frontend::try_append(Change& change) {
     const Lsn begin = store_->head();
     const bool has_several_records = part.size() > store::kMaxRecordPayload;
     is_zero ? store_->append_zero(change.extent) : store_->append_prepared();
-    if (has_several_records && gate_ != nullptr) gate_->keep_whole(begin, store_->head());
+    if (gate_ != nullptr) {
+      if (has_several_records) gate_->keep_whole(begin, store_->head());
+      gate_->note_part(begin, store_->head(), change.data.empty() && !change.has_sequel);
+    }
     if (guard_ != nullptr) guard_->time_write();
     pending_.push_back({store_->head(), change.extent, ticket,
                         change.data.empty() ? std::move(change.done) : nullptr});
@@ -256,13 +285,7 @@ void Frontend::on_store_progress() {
     pending_.pop_front();
     if (pending.done) answer(std::move(pending));
   }
-  while (!blocked_.empty() && try_append(blocked_.front().change)) {
-    auto readers = std::move(blocked_.front().readers);
-    blocked_.pop_front();
-    for (Callback<Status>& read : readers) {
-      read(store_ != nullptr ? Status{} : std::unexpected(closed_because_));
-    }
-  }
+  append_blocked();
 }
 
 void Frontend::answer_under_lease(Pending pending) {
@@ -278,6 +301,7 @@ void Frontend::answer(Pending pending) {
 void Frontend::close(const Error& reason) {
   if (store_ == nullptr) return;
   store_ = nullptr;
+  if (gate_ != nullptr) gate_->end_parts();
   gate_ = nullptr;
   guard_ = nullptr;
   closed_because_ = reason;

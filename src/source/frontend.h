@@ -39,8 +39,9 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
     Extent extent;
     ByteView data;
     Callback<Status> done;
-    bool is_lent = false;    // `data` lasts as long as `done`, so it goes in a record at a time.
-    bool has_begun = false;  // The store's prepared records are this one's.
+    bool is_lent = false;     // `data` lasts as long as `done`, so it goes in a record at a time.
+    bool has_begun = false;   // The store's prepared records are this one's.
+    bool has_sequel = false;  // The next one is of the same request.
   };
   struct Blocked {
     Change change;
@@ -60,6 +61,8 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
 
   void when_unblocked(const Extent& extent, auto read);
   void change(Change change);
+  void as_one(Callback<> changes);
+  void append_blocked();
   bool try_append(Change& change);
   bool prepare(Change& change, ByteView part);
   template <typename T>
@@ -79,6 +82,7 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   mirror::SwitchedGate* gate_;
   mirror::Guard* guard_;
   Error closed_because_;
+  bool is_gathering_ = false;                      // Inside as_one().
   std::map<VolumeId, std::uint64_t> withdrawals_;  // How many there have been.
   std::list<Reading> reading_;                     // Until they are vouched for.
   std::map<mirror::Round, Callback<>> unvouched_;  // Of those: read, but no neighbour has answered.

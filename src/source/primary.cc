@@ -200,17 +200,24 @@ cut::GateEvents Primary::gate_events() {
           .answerable = [this] { return gate_.answerable(); },
           .on_complete =
               [this](const cut::CompleteCut& cut) {
-                if (on_cut_) on_cut_(cut);
-                outbox_->cuts().add(cut);
-                if (local_feed_) local_feed_->on_complete(cut);
-                const rejoin::Interim& interim = site_->interim();
-                if (sender_ && interim.feeds_second_copies() && !interim.awaits_rejoin() &&
-                    sender_->status().committed_cut != 0) {
-                  site_->note_commit_at_standby();
-                }
-                ship();
+                gate_.add(cut);
+                take_cuts();
               },
           .on_decided = [this] { ship(); }};
+}
+
+void Primary::take_cuts() {
+  while (const auto cut = gate_.take()) {
+    if (on_cut_) on_cut_(*cut);
+    outbox_->cuts().add(*cut);
+    if (local_feed_) local_feed_->on_complete(*cut);
+    const rejoin::Interim& interim = site_->interim();
+    if (sender_ && interim.feeds_second_copies() && !interim.awaits_rejoin() &&
+        sender_->status().committed_cut != 0) {
+      site_->note_commit_at_standby();
+    }
+    ship();
+  }
 }
 
 void Primary::ship() {
@@ -318,6 +325,7 @@ void Primary::on_answerable() {
     clearance_->tell(guard_->is_mirrored() ? kNoteGapMirrored : 0ns);
   }
   if (frontend_) frontend_->on_store_progress();
+  take_cuts();
   if (sender_) {
     ship();
   } else if (outbox_) {

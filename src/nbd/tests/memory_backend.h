@@ -24,6 +24,7 @@ class MemoryExport : public Export {
   void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
     accept(offset, data.size(), fua);
     CHECK((offset | data.size()) % 512 == 0);
+    written_since_zeroing += data.size();
     data.copy(&content[offset], data.size());
     answer<void>(std::move(done), {});
   }
@@ -31,6 +32,7 @@ class MemoryExport : public Export {
     accept(offset, length, fua);
     CHECK((offset | length) % 512 == 0);
     ++zero_calls;
+    written_since_zeroing = 0;
     content.replace(offset, length, length, '\0');
     answer<void>(std::move(done), {});
   }
@@ -70,6 +72,7 @@ class MemoryExport : public Export {
   int calls = 0;  // All but flushes.
   int zero_calls = 0;
   int durable_calls = 0;
+  std::uint64_t written_since_zeroing = 0;
 
  private:
   void accept(std::uint64_t offset, std::uint64_t length, bool fua) {

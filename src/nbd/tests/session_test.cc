@@ -164,7 +164,8 @@ TEST_F(NbdSession, NoHoleWritesRealZeroesAndReportsAFailure) {
   volume_.end_stall();
   EXPECT_EQ(link.exchange(), simple_reply(0, 1) + simple_reply(0, 5));
   EXPECT_EQ(std::ranges::count(volume_.content, '\0'), kSize - 7);
-  EXPECT_EQ(volume_.zero_calls, 0);
+  EXPECT_EQ(volume_.zero_calls, 1);
+  EXPECT_GE(volume_.written_since_zeroing, kSize);
   volume_.failure = Error{"full", ENOSPC};
   EXPECT_EQ(link.exchange(fill), simple_reply(ENOSPC, 1));
   EXPECT_EQ(
@@ -243,10 +244,10 @@ TEST_F(NbdSession, AReadThatFindsNoRoomGoesInPartsAndStillReportsAnError) {
   EXPECT_FALSE(link.status);
 }
 
-TEST_F(NbdSession, NoHoleIsPartedOnlyBetweenBlocks) {
+TEST_F(NbdSession, NoHoleChangesAllOfItsContentInOneStep) {
   volume_.content.assign(kSize, 'x');
   volume_.on_call = [&] {
-    EXPECT_EQ(volume_.content.find('x', 512) % 4096, volume_.calls == 1 ? 512 : 0);
+    EXPECT_EQ(volume_.content.find('x', 512), volume_.calls == 1 ? 512 : 512 + kMiB);
   };
   EXPECT_EQ(connect().exchange(request(kWriteZeroes, 512, kMiB, command_flag::kNoHole)),
             simple_reply(0, 512));

@@ -1,5 +1,6 @@
 #include "source/frontend.h"
 
+#include "nbd/widener.h"
 #include "source/exports.h"
 #include "store/block.h"
 #include "store/tests/rig.h"
@@ -13,11 +14,11 @@ using store::kLog;
 class FrontendTest : public testing::Test, public store::Rig {
  protected:
   void SetUp() override { start(32 * kMiB); }
-  void start(std::uint64_t journal_size) {
+  void start(std::uint64_t journal_size, mirror::SwitchedGate* gate = nullptr) {
     frontend.reset();
     options.journal_size = journal_size;
     restart();
-    frontend = std::make_shared<Frontend>(*store, nullptr);
+    frontend = std::make_shared<Frontend>(*store, gate);
     store->set_events({.on_progress = [this] { frontend->on_store_progress(); }});
   }
 
@@ -119,6 +120,25 @@ TEST_F(FrontendTest, AWriteThatIsTooLargeForTheJournalIsPartedBetweenBlocks) {
   ASSERT_TRUE(wait_until([&] { return store->applied() == store->head(); }));
   ASSERT_FALSE(lengths->seen.empty());
   for (const std::uint64_t length : lengths->seen) EXPECT_EQ(length % (4 * kKiB), 0);
+}
+
+TEST_F(FrontendTest, ACutInsideAnUnalignedZeroingOrAPartedWriteMovesToItsEnd) {
+  mirror::SwitchedGate gate([this] { return store->durable(); });
+  options.folder = "/small";
+  start(kMiB, &gate);
+  const auto volume =
+      std::make_shared<nbd::Widener>()->in_front_of(without_marks(frontend->open(kData), kData));
+  for (const bool is_zero : {true, false}) {
+    const Lsn begin = store->head();
+    answers.clear();
+    is_zero ? volume->zero(1, 2 * kMiB, false, noted("done"))
+            : volume->write(0, Bytes(300 * kKiB, 'x'), false, noted("done"));
+    ASSERT_TRUE(wait_until([&] { return answers == "done "; }));
+    const Lsn inside = store->boundary_within(begin, store->head(), 1);
+    ASSERT_LT(inside, store->head());
+    gate.add({.lsn = inside});
+    EXPECT_EQ(gate.take()->lsn, store->head());
+  }
 }
 
 // Behind the exports that a client's write passes. The mark shows how far it has been looked at.
