@@ -6,6 +6,6 @@
 
 **Cause.** By reading: `take_place_in_order` in `nbd/session.cc` marks a range as used before the export has refused the request.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** A request counts against others only while it is under way, and once it has succeeded. See [the rule](w20-dead-clients-write.md#one-rule-for-both-sockets-k26-k33).
 
-**Test.** `test_a_refused_write_leaves_the_next_engine_connected`, expected to fail.
+**Tests.** `NbdSession.ARequestThatFailsEndsNobody` and `test_neither_a_reader_nor_a_refused_write_ends_an_engine_on_tcp`.

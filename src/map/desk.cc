@@ -123,8 +123,12 @@ std::string Desk::name_for_kernel(const std::string& name) const {
                      is_dated ? std::max<std::uint64_t>(volume->born, 1) : 0, name);
 }
 
+bool Desk::is_for_the_kernel(const std::string& name) const {
+  return name.starts_with(kKernelPrefix);
+}
+
 Result<std::shared_ptr<nbd::Export>> Desk::open(const std::string& name) {
-  if (!name.starts_with(kKernelPrefix)) return exports_.open(name);
+  if (!is_for_the_kernel(name)) return exports_.open(name);
   TRY(check_running());
   const std::string plain = without_date(name);
   if (name != name_for_kernel(plain)) {

@@ -9,6 +9,7 @@ namespace {
 constexpr std::uint32_t kFillBytes = 128 * kKiB;
 constexpr std::uint32_t kReadPartBytes = 32 * kKiB;
 static_assert(kReadPartBytes + kRequestOverheadBytes <= kAllowanceBytes);
+constexpr Nanos kConfirmationPoll = 1ms;  // The kernel has no event for it.
 
 std::size_t cost_of(const Request& request) {
   if (request.command == Command::kRead && request.length <= kMaxPayloadBytes) {
@@ -50,10 +51,11 @@ bool leads_to_disconnect(ByteView input) {
 
 Session::Session(Link& link, Catalog& catalog, std::shared_ptr<Commons> commons)
     : link_(&link),
+      catalog_(catalog),
       commons_(std::move(commons)),
       account_(commons_->budget, [this] { link_->wake(); }),
       inbox_(commons_->scratch),
-      handshake_(std::in_place, catalog, outbox_, !link.hides_hang_up()) {}
+      handshake_(std::in_place, catalog, outbox_, link.process().has_value()) {}
 
 Status Session::received(std::size_t count) {
   inbox_.add(count);
@@ -86,6 +88,7 @@ Status Session::resume() {
 }
 
 void Session::sent(std::size_t count) {
+  sent_bytes_ += count;
   outbox_.drop_sent(count);
   settle();
 }
@@ -94,7 +97,7 @@ void Session::close() {
   link_ = nullptr;
   wants_ = Wants::kNothing;
   account_.stop_waiting();
-  if (traffic_ != nullptr) traffic_->overtaken.erase(number_);
+  if (user_) traffic_->sharing.leave(user_);
   if (in_turn_) return;  // The backend may be looking at the inbox. resume() calls this again.
   inbox_.consume(inbox_.unread().size());
   inbox_.park(0);
@@ -131,9 +134,11 @@ Session::Step Session::step_handshake() {
     handshake_.reset();
     traffic_ = &commons_->traffic[commons_->volume_behind(terms_.name)];
     terms_.volume = traffic_->widener->in_front_of(std::move(terms_.volume));
-    number_ = ++traffic_->sessions;
     others_requests_ = traffic_->requests;
-    if (link_->hides_hang_up() && !terms_.is_read_only) traffic_->overtaken[number_] = {};
+    if (!terms_.is_read_only) {
+      const std::optional<pid_t> process = link_->process();
+      user_ = traffic_->sharing.join(process, process && catalog_.is_for_the_kernel(terms_.name));
+    }
   }
   return std::nullopt;
 }
@@ -143,7 +148,10 @@ Session::Step Session::step_request() {
   if (input.size() < kRequestHeaderBytes) return Wants::kInput;
   const Result<Request> request = parse_request(input);
   TRY(request);
-  if (request->command == Command::kDisconnect) return Wants::kNothing;
+  if (request->command == Command::kDisconnect) {
+    if (user_) traffic_->sharing.hand_over(*user_);
+    return Wants::kNothing;
+  }
   if (fill_) return step_fill(*request);
   if (trickle_) return step_trickle(*request);
   // Reading far ahead of the socket would only push the data out of the CPU's cache.
@@ -155,9 +163,10 @@ Session::Step Session::step_request() {
   if (cost_of(*request) > kAllowanceBytes) may_trickle_ = false;
   front_need_ = kRequestHeaderBytes + request->payload_bytes();
   if (input.size() < front_need_) return Wants::kInput;
+  const Status valid = check_request(*request, terms_);
+  if (valid && awaits_sign_of_life(*request)) return Wants::kRoom;
   const ByteView message = input.substr(0, std::exchange(front_need_, 0));
 
-  const Status valid = check_request(*request, terms_);
   if (!valid || request->command == Command::kCache) {  // A hint, which may be ignored.
     if (!valid) ++traffic_->usage.errors;
     put_reply(outbox_, terms_, *request, valid);
@@ -198,7 +207,7 @@ Session::Step Session::step_fill(const Request& request) {
   auto done = [self = shared_from_this(), slot = occupy_slot(request)](const Status& status) {
     --self->fill_->unanswered;
     if (!status) self->fill_->status = status;
-    self->free_slot(slot);
+    self->free_slot(slot, status.has_value());
     self->settle();
   };
   if (!std::exchange(fill_->is_zeroed, true)) {
@@ -248,7 +257,7 @@ Session::Step Session::step_trickle(const Request& request) {
   if (trickle_->is_sending) TRY(take_place_in_order(part));
   terms_.volume->read(part.offset, part.length,
                       [self = shared_from_this(), slot = occupy_slot(part)](Result<Bytes> data) {
-                        self->free_slot(slot);
+                        self->free_slot(slot, data.has_value());
                         if (!data) {
                           self->trickle_->status = std::unexpected(data.error());
                         } else if (self->trickle_->is_sending && self->link_ != nullptr) {
@@ -268,25 +277,40 @@ bool Session::is_abandoned() {
   return !said_goodbye_;
 }
 
+// A reader may be a dead client's successor, and over TCP that client's close can wait behind its
+// unsent data. Sending it something shows whether it lives. NBD has no such message, so if no reply
+// is ready, the first byte of the next one goes ahead.
+bool Session::awaits_sign_of_life(const Request& request) {
+  if (!request.changes_data() || user_->process) return false;
+  if (!traffic_->sharing.check_change(*user_, request)) return false;
+  if (asked_at_ && sent_bytes_ - *asked_at_ > link_->unconfirmed_bytes()) {
+    asked_at_.reset();
+    asked_about_ = {};
+    if (std::exchange(is_in_doubt_, false)) return false;
+  }
+  if (!is_in_doubt_) {
+    is_in_doubt_ = user_->seen.overlaps(request.offset, request.length) ||
+                   asked_about_.overlaps(request.offset, request.length);
+    // Ordinary replies settle most doubts before a write has to wait.
+    if (is_in_doubt_ || (!asked_at_ && !user_->seen.empty())) {
+      asked_about_.add(std::exchange(user_->seen, {}));
+      asked_at_ = sent_bytes_;
+    }
+    if (!is_in_doubt_) return false;
+    if (outbox_.empty() && !outbox_.has_led()) begin_next_reply(outbox_, terms_);
+  }
+  if (is_abandoned()) return false;
+  link_->wake_after(kConfirmationPoll);
+  return true;
+}
+
 // The socket is asked only if another connection has used the export since it was last asked.
 Status Session::take_place_in_order(const Request& request) {
   if (request.changes_data()) {
+    TRY(traffic_->sharing.check_change(*user_, request));
     const std::uint64_t others = traffic_->requests - own_requests_;
-    if (std::exchange(others_requests_, others) != others && is_abandoned()) {
+    if (is_in_doubt_ || (std::exchange(others_requests_, others) != others && is_abandoned())) {
       return fail("the client hung up and another connection went on: its last writes are dropped");
-    }
-    const auto overtaken = traffic_->overtaken.find(number_);
-    if (overtaken != traffic_->overtaken.end() &&
-        overtaken->second.overlaps(request.offset, request.length)) {
-      return fail(
-          "its write is dropped, as another connection has used those bytes. Over TCP they have "
-          "one user: attach any reader to {}{}",
-          terms_.name, kReadOnlySuffix);
-    }
-  }
-  if (!terms_.is_read_only && request.command != Command::kFlush) {
-    for (auto& [number, used_by_others] : traffic_->overtaken) {
-      if (number != number_) used_by_others.add(request.offset, request.length);
     }
   }
   ++own_requests_;
@@ -302,12 +326,16 @@ std::uint32_t Session::occupy_slot(const Request& request) {
   const std::uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
   slots_[slot] = {request, front_cost_};
+  if (user_) slots_[slot].ticket = traffic_->sharing.begin(user_, request);
   turn_cost_ += front_cost_;
   in_flight_ += std::exchange(front_cost_, 0);
   return slot;
 }
 
-Request Session::free_slot(std::uint32_t slot) {
+Request Session::free_slot(std::uint32_t slot, bool has_succeeded) {
+  if (user_) {
+    traffic_->sharing.end(*user_, slots_[slot].request, slots_[slot].ticket, has_succeeded);
+  }
   in_flight_ -= slots_[slot].cost;
   free_slots_.push_back(slot);
   if (link_ != nullptr && !in_turn_) link_->wake();
@@ -335,7 +363,7 @@ auto Session::reply_when_done(const Request& request) {
   count(slots_[slot]);
   return [self = shared_from_this(), slot](auto result) {
     self->count_reply(self->slots_[slot], !result);
-    const Request answered = self->free_slot(slot);
+    const Request answered = self->free_slot(slot, result.has_value());
     if (self->link_ != nullptr) put_reply(self->outbox_, self->terms_, answered, std::move(result));
     self->settle();
   };

@@ -3,8 +3,7 @@
 // Invariants: a request is passed on only when all of it has arrived, and in the order received.
 // A client that loses a connection resends on another and then writes newer data, so no write of a
 // dropped connection is passed on after a request that another connection sent since the drop.
-// Over TCP a dropped connection may look alive, so it never changes what another that may write has
-// used since it was opened: that one may be its client's successor.
+// One that only looks alive is held to the rule in nbd/sharing.h.
 #pragma once
 
 #include <functional>
@@ -16,8 +15,8 @@
 
 #include "nbd/budget.h"
 #include "nbd/inbox.h"
-#include "nbd/ranges.h"
 #include "nbd/request.h"
+#include "nbd/sharing.h"
 #include "nbd/usage.h"
 #include "nbd/widener.h"
 
@@ -32,23 +31,24 @@ class Link {
   virtual ~Link() = default;
   // Asks for a later turn: there is something to send, or to resume().
   virtual void wake() = 0;
+  virtual void wake_after(Nanos delay) = 0;
   // kListening: it has closed only its sending half. TCP cannot tell that from kGone.
   enum class Peer { kSending, kListening, kGone };
   // As of now, even if what the client sent is still unread.
   virtual Peer peer() = 0;
   // What is in the socket. It stays there.
   virtual Bytes peek() = 0;
-  // True for TCP, where a close can be lost, or be overtaken by a new connection.
-  virtual bool hides_hang_up() const = 0;
+  // Over TCP: how much of what was sent the client's kernel has yet to confirm.
+  virtual std::size_t unconfirmed_bytes() = 0;
+  // At the other end. None for TCP, where a close can be lost, or be overtaken by a new connection.
+  virtual std::optional<pid_t> process() = 0;
 };
 
 // What the sessions of one server share.
 struct Commons {
   struct Traffic {
-    std::uint64_t sessions = 0;  // Ever opened. Each is numbered by this count.
     std::uint64_t requests = 0;
-    // By number, for each open session that hides a hang-up: what the others have used.
-    std::map<std::uint64_t, Ranges> overtaken;
+    Sharing sharing;
     Lane writes;
     Lane reads;
     Usage usage;
@@ -106,6 +106,7 @@ class Session : public std::enable_shared_from_this<Session> {
   struct Slot {
     Request request;
     std::size_t cost = 0;
+    Sharing::Ticket ticket{};
     Nanos began{};  // Zero unless it is timed.
   };
   // The write-zeroes at the front of the inbox, while it is passed on as plain writes.
@@ -133,16 +134,18 @@ class Session : public std::enable_shared_from_this<Session> {
 
   bool reserve(const Request& request, std::size_t cost);
   bool is_abandoned();
+  bool awaits_sign_of_life(const Request& request);
   Status take_place_in_order(const Request& request);
   void pass_on(const Request& request, ByteView payload);
   std::uint32_t occupy_slot(const Request& request);
-  Request free_slot(std::uint32_t slot);
+  Request free_slot(std::uint32_t slot, bool has_succeeded);
   void count(Slot& slot);
   void count_reply(const Slot& slot, bool is_error);
   auto reply_when_done(const Request& request);
   void settle();
 
   Link* link_;  // Null once closed.
+  Catalog& catalog_;
   std::shared_ptr<Commons> commons_;
   Account account_;
   Inbox inbox_;
@@ -164,10 +167,15 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t in_flight_ = 0;  // The cost of the occupied slots.
 
   Commons::Traffic* traffic_ = nullptr;
-  std::uint64_t number_ = 0;
+  std::shared_ptr<Sharing::User> user_;  // Null unless it may write.
   std::uint64_t own_requests_ = 0;
   std::uint64_t others_requests_ = 0;  // As of when the client was last known to be connected.
   bool said_goodbye_ = false;
+
+  std::uint64_t sent_bytes_ = 0;
+  std::optional<std::uint64_t> asked_at_;  // A confirmed byte after this many is a sign of life,
+  Ranges asked_about_;                     // later than the reads of these bytes.
+  bool is_in_doubt_ = false;               // The front request waits for that sign.
 };
 
 }  // namespace tidemark::nbd

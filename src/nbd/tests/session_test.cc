@@ -25,6 +25,7 @@ class NbdSession : public testing::Test {
  protected:
   FakeLink& connect(const Bytes& handshake = go("vol")) {
     FakeLink& link = links_.emplace_back(catalog_, commons_, is_tcp_);
+    link.pid = pid_;
     link.exchange(hello() + handshake);
     return link;
   }
@@ -48,6 +49,7 @@ class NbdSession : public testing::Test {
   std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
   std::list<FakeLink> links_;
   bool is_tcp_ = false;
+  pid_t pid_ = 1;
 };
 
 TEST_F(NbdSession, RefusedOptionsLeaveTheHandshakeOpen) {
@@ -332,17 +334,102 @@ TEST_F(NbdSession, OverTcpNoDelayedChangeLandsOnWhatASuccessorHasOnlyRead) {
                             request(kWriteZeroes, 0, 3, command_flag::kNoHole)}) {
     for (const bool is_successor_on_tcp : {false, true}) {
       is_tcp_ = true;
-      FakeLink& proxy = connect();
+      FakeLink& dead = connect();
+      dead.confirms = false;
       is_tcp_ = is_successor_on_tcp;
       connect().exchange(request(kRead, 2, 4));
       links_.pop_back();
       const int calls = volume_.calls;
-      EXPECT_EQ(proxy.exchange(late), "");
-      ASSERT_FALSE(proxy.status);
-      EXPECT_THAT(proxy.status.error().message, HasSubstr("vol@read-only"));
+      EXPECT_EQ(dead.exchange(late), simple_reply(0, 0).substr(0, 1));
+      dead.has_hung_up = true;
+      dead.exchange();
+      ASSERT_FALSE(dead.status);
       EXPECT_EQ(volume_.calls, calls);
     }
   }
+}
+
+TEST_F(NbdSession, AReaderEndsNobodyAndCannotWriteOnWhatHasChangedSince) {
+  is_tcp_ = true;
+  FakeLink& engine = connect();
+  for (const bool is_reader_on_tcp : {false, true}) {
+    is_tcp_ = is_reader_on_tcp;
+    FakeLink& reader = connect();
+    for (const Bytes data : {"one", "two"}) {
+      reader.exchange(request(kRead, 0, 3));
+      EXPECT_EQ(engine.exchange(write_request(0, data)), simple_reply(0, 0));
+      EXPECT_EQ(reader.exchange(request(kRead, 0, 3)), simple_reply(0, 0) + data);
+    }
+    EXPECT_EQ(reader.exchange(write_request(kMiB, "built on it")), "");
+    EXPECT_FALSE(reader.status);
+  }
+}
+
+TEST_F(NbdSession, ARequestThatFailsEndsNobody) {
+  is_tcp_ = true;
+  FakeLink& old = connect();
+  old.exchange(write_request(0, "old"));
+  FakeLink& engine = connect();
+  for (const bool fails_later : {false, true}) {
+    volume_.failure = Error{"withdrawn"};
+    volume_.stalled = fails_later;
+    old.exchange(write_request(0, Bytes(512, 'o')) + request(kRead, 0, 512));
+    volume_.end_stall();
+    volume_.failure.reset();
+    EXPECT_EQ(engine.exchange(write_request(0, "new")), simple_reply(0, 0));
+  }
+}
+
+TEST_F(NbdSession, AWriteThatWasUnderWayBeforeAClientCameTakesNothingFromIt) {
+  is_tcp_ = volume_.stalled = true;
+  connect().exchange(write_request(0, Bytes(512, 'o')));
+  FakeLink& successor = connect();
+  volume_.end_stall();
+  EXPECT_EQ(successor.exchange(write_request(0, "new")), simple_reply(0, 0));
+}
+
+TEST_F(NbdSession, OnAUnixSocketADelayedWriteLosesToThatOfAnotherProcess) {
+  FakeLink& proxy = connect();
+  ++pid_;
+  FakeLink& successor = connect();
+  successor.exchange(write_request(0, "new") + request(kRead, 9, 1));
+  EXPECT_EQ(proxy.exchange(write_request(9, "apart")), simple_reply(0, 9));
+  EXPECT_EQ(proxy.exchange(write_request(0, "old")), "");
+  EXPECT_FALSE(proxy.status);
+  EXPECT_TRUE(volume_.content.starts_with("new"));
+}
+
+TEST_F(NbdSession, OnAUnixSocketAnOlderWriterGivesWayOnlyBySayingGoodbye) {
+  for (const bool says_goodbye : {false, true}) {
+    FakeLink& older = connect();
+    ++pid_;
+    FakeLink& next = connect();
+    older.exchange(write_request(0, "one"));
+    if (says_goodbye) older.exchange(request(kDisconnect, 0, 0));
+    EXPECT_EQ(next.exchange(write_request(0, "two")), says_goodbye ? simple_reply(0, 0) : "");
+  }
+}
+
+TEST_F(NbdSession, AMappedDeviceGoesOnAfterAToolHasWrittenItsVolume) {
+  catalog_.add("vol:kernel", kSize);
+  commons_->volume_behind = [](const std::string& name) { return name.substr(0, 3); };
+  FakeLink& kernel = connect(go("vol:kernel"));
+  is_tcp_ = true;
+  FakeLink& tool = connect();
+  kernel.exchange(request(kRead, 0, 512));
+  EXPECT_EQ(tool.exchange(write_request(0, "image")), simple_reply(0, 0));
+  EXPECT_EQ(kernel.exchange(write_request(0, "mount")), simple_reply(0, 0));
+}
+
+TEST_F(NbdSession, AWriterKeepsItsPartBetweenOthersHoweverManyRangesTheyWrite) {
+  FakeLink& middle = connect();
+  ++pid_;
+  FakeLink& around = connect();
+  for (std::size_t i = 0; i < 2 * Ranges::kMostRanges; ++i) {
+    around.exchange(write_request(2 * i, "n") + write_request(2 * kMiB + 2 * i, "n"));
+  }
+  EXPECT_EQ(middle.exchange(write_request(kMiB, "o")), simple_reply(0, kMiB));
+  EXPECT_EQ(middle.exchange(write_request(0, "o")), "");
 }
 
 TEST_F(NbdSession, TheReadOnlyNameChangesNothingAndEndsNobody) {
