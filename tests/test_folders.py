@@ -311,6 +311,31 @@ def test_a_clone_does_not_start_beside_its_original(lab, is_paused):
     lab.wait_until_replicated()
 
 
+def test_loop_devices_may_share_a_file_but_none_of_its_bytes(lab: Lab) -> None:
+    lab.up(volume_size="16MiB")
+    file = lab.scratch / "mail.raw"
+    file.write_bytes(bytes(2 * SIZE))
+    loops = []
+
+    def attach(offset: int) -> Path:
+        loops.append(run("losetup", "--find", "--show", file, offset=str(offset),
+                         sizelimit=SIZE).stdout.strip())
+        return Path(loops[-1])
+    try:
+        adopt(lab, "mbx000", "mail", "east-0", attach(0))
+        adopt(lab, "mbx000", "index", "east-0", attach(SIZE))
+        lab.tidemark("reload", site="east")
+        accepted, across = lab.config.read_text(), attach(SIZE // 2)
+        for shard, node, text in [("mbx000", "east-0", f"would share {file}"),
+                                  ("mbx001", "east-1", "is in use by /dev/loop")]:
+            lab.config.write_text(accepted)
+            adopt(lab, shard, "archive", node, across)
+            done = lab.tidemark("reload", site="east", yes=True, check=False)
+            assert text in done.stderr and "nothing was changed" in done.stderr, done
+    finally:
+        run("losetup", "--detach", *loops)
+
+
 def test_no_file_is_given_to_two_volumes(lab):
     lab.up(volume_size="16MiB")
     file = lab.scratch / "mail.raw"

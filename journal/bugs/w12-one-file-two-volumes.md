@@ -12,4 +12,15 @@ refuses a path into any shard's folder. It holds a `flock` on each adopted file,
 **Test.** `test_folders.py`: `test_no_file_is_given_to_two_volumes` failed without the fix.
 
 **Cost.** A node with such a config no longer starts. Devices that overlap, as a disk and its partition do, are
-left to the kernel's exclusive open. Two loop devices on one file are not compared.
+left to the kernel's exclusive open.
+
+## Two loop devices on one file (K27)
+
+**Found by** the tester of known bugs: `reload` took them for two volumes, as their device numbers differ.
+
+**Fix.** `setup/footprint` follows loop devices and partitions down to a range of a file or disk. Two volumes of a node may not overlap, and no other loop device
+may overlap one. Loop devices on separate parts of a file are accepted.
+
+**Test.** `test_loop_devices_may_share_a_file_but_none_of_its_bytes`.
+
+**Cost.** A node with such a config no longer starts. It cannot see through a loop device whose file it may not look up, nor through the device mapper.

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 
 #include <filesystem>
 #include <fstream>
@@ -15,14 +14,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Nanos kDevicePatience = 60s;
-
-// None unless it is a file or a block device.
-std::optional<Place> place_of(const fs::path& path) {
-  struct stat facts{};
-  if (stat(path.c_str(), &facts) != 0) return std::nullopt;
-  if (S_ISBLK(facts.st_mode)) return Place{facts.st_rdev, 0};
-  return S_ISREG(facts.st_mode) ? std::optional(Place{facts.st_dev, facts.st_ino}) : std::nullopt;
-}
 
 fs::path resolved(const fs::path& path) {
   std::error_code error;
@@ -56,11 +47,13 @@ std::set<std::string> adopted_by(const config::Config& config, const std::string
 
 // Writes through one would pass the node by.
 Status check_no_loop_device(const std::string& path) {
+  const auto own = footprint_of(path);
+  if (!own) return {};
   std::error_code ignored;
   for (const auto& device : std::filesystem::directory_iterator("/sys/block", ignored)) {
-    std::string backing;
-    std::getline(std::ifstream(device.path() / "loop/backing_file"), backing);
-    if (backing.empty() || !std::filesystem::equivalent(backing, path, ignored)) continue;
+    if (!fs::exists(device.path() / "loop", ignored)) continue;
+    const dev_t loop = device_in(device.path());
+    if (own->devices.contains(loop) || !own->overlaps(footprint_of(loop))) continue;
     return fail("{} is in use by /dev/{}: stop its engine, unmount it and detach that device", path,
                 device.path().filename().string());
   }
@@ -82,22 +75,27 @@ void wait_for_devices(const config::Config& config, const std::string& node) {
 }
 
 Status check_own_files(const config::Config& config, const std::string& node) {
-  std::map<Place, std::string> volume_at;
+  std::map<std::string, Footprint> earlier;  // By volume.
   for (const auto& [name, shard] : config.shards) {
     if (!config.has_copy_on(name, config.nodes.at(node))) continue;
     const fs::path shards = fs::path(config.nodes.at(node).data_dir) / "shards";
     for (const config::Volume& volume : shard.volumes) {
       const fs::path own = shards / name / "volumes" / volume.name;
       const fs::path path = volume.paths.contains(node) ? fs::path(volume.paths.at(node)) : own;
-      if (path != own && resolved(path) != resolved(own) && is_in_a_store(path, shards)) {
+      const auto footprint = footprint_of(path);
+      const fs::path file = footprint && !footprint->file.empty() ? footprint->file : path;
+      if (path != own && resolved(path) != resolved(own) && is_in_a_store(file, shards)) {
         return fail(
             "volume {} is to be {}, which lies in a shard's folder: give it a file of its own",
             volume.name, path.string());
       }
-      const auto place = place_of(path);
-      if (!place || volume_at.emplace(*place, volume.name).second) continue;
-      return fail("volumes {} and {} would share {}: give each a file or device of its own",
-                  volume_at.at(*place), volume.name, path.string());
+      if (!footprint) continue;
+      for (const auto& [other, theirs] : earlier) {
+        if (!footprint->overlaps(theirs)) continue;
+        return fail("volumes {} and {} would share {}: give each a file or device of its own",
+                    other, volume.name, file.string());
+      }
+      earlier[volume.name] = *footprint;
     }
   }
   return {};
@@ -110,7 +108,7 @@ Result<DeviceClaims::Claims> DeviceClaims::claim_new(const config::Config& confi
     const auto place = place_of(path);
     if (!place || claims_.contains(*place)) continue;
     const bool is_device = place->second == 0;
-    if (!is_device) TRY(check_no_loop_device(path));
+    TRY(check_no_loop_device(path));
     os::Descriptor claim(open(path.c_str(), O_RDONLY | O_CLOEXEC | (is_device ? O_EXCL : 0)));
     if (!claim.is_open()) {
       if (errno != EBUSY) continue;

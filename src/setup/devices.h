@@ -7,6 +7,7 @@
 #include "base/result.h"
 #include "config/config.h"
 #include "os/descriptor.h"
+#include "setup/footprint.h"
 
 namespace tidemark::setup {
 
@@ -17,8 +18,6 @@ void wait_for_devices(const config::Config& config, const std::string& node);
 // Refuses two volumes of the node in one file or device, whatever their paths, and a volume in any
 // other file of a store.
 Status check_own_files(const config::Config& config, const std::string& node);
-
-using Place = std::pair<dev_t, ino_t>;  // A block device has its own number, and no inode.
 
 // Keeps the kernel from mounting the devices, and other nodes from adopting them or the files: a
 // write that goes round the node is not replicated.
