@@ -6,6 +6,11 @@
 
 **Cause.** 0.2.0 took the plain name after the first promotion. The fix that ends this also applies where 0.2.0 made that promotion.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** The life `2` after a promotion, which only earlier releases stored, also opens under the plain name, as in 0.2.0: on a node with no TCP port, until
+the volume moves or goes back. That URI has never led to other data. A promotion by this release has its ballot in the life, and ends the name.
 
-**Test.** `test_an_upgrade_keeps_the_name_that_a_client_uses`, expected to fail.
+**Rejected.** An upgrade step alone: the manual of 0.2.0 said to take URIs from `exports`, which gave this one.
+
+**Cost.** At such a site, as before the upgrade, the name also opens for a client of the old site that somebody leads to this socket.
+
+**Test.** `test_a_prepared_uri_lasts_only_if_the_old_release_promoted`.

@@ -23,12 +23,22 @@ std::vector<std::string> ExportNames::names() const {
   return names;
 }
 
+// Up to 0.2.0, a first promotion stored this life, and left the URIs of the standby's Unix sockets
+// valid. No other data was ever served under them. Later promotions put their ballot in the life.
+bool ExportNames::keeps_plain_name(const std::string& life) const {
+  const wire::Epoch& epoch = host_.node().record().epoch();
+  return life == "2" && epoch.number() == 2 && !epoch.is_planned() &&
+         !host_.keeper().seat().self().nbd_address;
+}
+
 Result<std::shared_ptr<nbd::Export>> ExportNames::open(const std::string& name) {
   const std::string volume =
       name.ends_with(admin::kStaleSuffix) ? name : name.substr(0, name.find('@'));
   auto opened = host_.open(volume);
-  const std::string present = admin::export_name(volume, lives()[volume]);
-  if (!opened || name == present || !rule_holds("rename-what-went-back")) {
+  const std::string life = lives()[volume];
+  const std::string present = admin::export_name(volume, life);
+  if (!opened || name == present || (name == volume && keeps_plain_name(life)) ||
+      !rule_holds("rename-what-went-back")) {
     return opened;
   }
   return std::unexpected(Error{

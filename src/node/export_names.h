@@ -16,6 +16,7 @@ class ExportNames : public nbd::Catalog {
 
  private:
   std::map<std::string, std::string> lives() const;  // By volume.
+  bool keeps_plain_name(const std::string& life) const;
 
   Host& host_;
 };
