@@ -1,15 +1,20 @@
 """What a client that loses its connection may and may not meet on the next one."""
 
 import os
+import signal
 import socket
 import struct
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import nbd
 import pytest
 
 from drills import connect, next_point, write_and_replicate
-from harness import Lab, run, wait_until
+from harness import BIN, Lab, run, wait_until
+from harness.programs import words
+from steps import MAIL, edit, small_lab
 
 VOLUME = "db000.data"
 BLOCK = 4096
@@ -75,14 +80,40 @@ def test_over_tcp_tools_copy_a_volume_and_a_backup_runs_beside_its_engine(lab: L
     assert connect(f"{uri}@read-only").pread(4, 1001) == b"mail"
 
 
-def attach_through_qemu(lab, uri):
+def attach_through_qemu(lab: Lab, uri: str, delay: int = 3) -> nbd.NBD:
     """As docs/nbd.md advises: a client that waits for its node, and connects again by itself."""
     place, relay = urlsplit(uri), lab.scratch / "relay.sock"
     lab.spawn("relay", "qemu-nbd", "--persistent", f"--socket={relay}", "--image-opts",
-              f"driver=nbd,export={place.path[1:]},reconnect-delay=3,server.type=unix,"
+              f"driver=nbd,export={place.path[1:]},reconnect-delay={delay},server.type=unix,"
               f"server.path={place.query.removeprefix('socket=')}")
     wait_until(lambda: run("nbdinfo", f"nbd+unix://?socket={relay}"), "the relay")
     return connect(f"nbd+unix://?socket={relay}")
+
+
+def test_qemu_rides_through_a_restart_during_a_reload(lab: Lab) -> None:
+    small_lab(lab, hosts=1, databases=2, disks="ext4", disk_size="300MiB")
+    client = attach_through_qemu(lab, lab.exports("east")["db000.log"], delay=600)
+    has_restarted, pid = threading.Event(), lab.members()["east-0"]["pid"]
+    lab.slow("east-0", disk="50ms")
+    edit(lab, r'(name = "db001.data"\nsize = )"16MiB"', r'\1"32MiB"')
+
+    def write() -> None:
+        while not has_restarted.is_set():
+            client.pwrite(MAIL, 0)
+    with ThreadPoolExecutor() as pool:
+        writes = pool.submit(write)
+        try:
+            reload = lab.spawn("reload", *words(BIN / "tidemark", "reload", config=lab.config,
+                                                site="east"))
+            while reload.poll() is None and "volumes change" not in str(lab.status("east")):
+                pass
+            os.kill(pid, signal.SIGTERM)
+            wait_until(lambda: lab.members()["east-0"]["state"] != "running", "the node to stop")
+            lab.slow("east-0")
+            lab.start("east-0")
+        finally:
+            has_restarted.set()
+    writes.result()
 
 
 def lose_the_disk_and_restore(lab, **options):

@@ -128,7 +128,11 @@ bool Desk::is_for_the_kernel(const std::string& name) const {
 }
 
 Result<std::shared_ptr<nbd::Export>> Desk::open(const std::string& name) {
-  if (!is_for_the_kernel(name)) return exports_.open(name);
+  if (!is_for_the_kernel(name)) {
+    auto opened = exports_.open(name);
+    if (opened) TRY(check_running());
+    return opened;
+  }
   TRY(check_running());
   const std::string plain = without_date(name);
   if (name != name_for_kernel(plain)) {
