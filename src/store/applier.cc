@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <numeric>
 
 #include "base/check.h"
 #include "base/rules.h"
@@ -221,10 +222,11 @@ bool Applier::has_layer_to_divert_to() const {
 // Freeing a fragmented range takes seconds, which the journal would have to last. Staged, it drains
 // in slices between later records.
 bool Applier::zeroes_too_much(Lsn from, Lsn to) const {
-  const auto is_large = [](const Record& record) {
-    return record.kind == RecordKind::kZero && record.extent.length > kMostZeroedInStep;
+  const auto add_zeroes = [](std::uint64_t sum, const Record& record) {
+    return sum + (record.kind == RecordKind::kZero ? record.extent.length : 0);
   };
-  return std::any_of(journal_.record_after(from), journal_.record_after(to), is_large) &&
+  return std::accumulate(journal_.record_after(from), journal_.record_after(to), std::uint64_t{0},
+                         add_zeroes) > kMostZeroedInStep &&
          rule_holds("trim-in-slices");
 }
 

@@ -29,10 +29,13 @@ StagedExtent part_of(const StagedExtent& whole, ByteView data, std::uint64_t ski
   return describe(data.substr(skip, length), whole.position + skip);
 }
 
-// Holes cost nothing to zero. But each extent of a file does, and a block may be one.
+// Holes cost nothing to zero. But each extent of a file does, and a block may be one. The file is
+// asked, and not the checksums: a device has no holes, and may have to write each zero again.
 void cut_to_one_step(Volumes& volumes, StagedEntry& zeroes) {
   if (zeroes.staged.length <= kMostZeroedInStep) return;
-  const auto data = volumes.next_data(zeroes.extent());
+  const auto holder = volumes.holder_of({zeroes.extent().volume, 0, 0});
+  if (!holder) return;
+  const auto data = (*holder)->file().next_data(zeroes.offset);
   if (data && !*data) return;
   const std::uint64_t from = data ? (*data)->offset : zeroes.offset;
   const std::uint64_t end = round_up(from, kBlockBytes) + kMostZeroedInStep;

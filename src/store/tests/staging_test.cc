@@ -324,5 +324,26 @@ TEST(LargeTrim, HoldsUpNoLaterRecordAndEndsAsAHole) {
   }
 }
 
+// What the checksums call zeroes is spoilt here, to show how far the device has been written.
+TEST(LargeTrim, OfADeviceGoesInSlicesThoughItHoldsNoDataOrComesInParts) {
+  constexpr std::uint64_t kSize = 256 * kMiB;
+  for (const std::uint64_t part : {kSize, 8 * kMiB}) {
+    Rig rig(1, kSize);
+    rig.restart();
+    rig.store->append_zero({kData, 0, kSize});
+    rig.drain();
+    rig.disk.make_device("/shard/volumes/data");
+    rig.disk.spoil_sector("/shard/volumes/data", kSize - 512);
+    for (std::uint64_t at = 0; at < kSize; at += part) rig.store->append_zero({kData, at, part});
+    rig.store->set_apply_limit(rig.store->head());
+    ASSERT_TRUE(rig.wait_until([&] { return rig.store->applied() == rig.store->head(); }));
+    rig.store->set_apply_limit(rig.write(kLog, 0, "new"));
+    ASSERT_TRUE(rig.wait_until([&] { return rig.store->applied() == rig.store->head(); }));
+    EXPECT_NE(rig.read_file("/shard/volumes/data", kSize - 512, 512), Bytes(512, '\0'));
+    rig.drain();
+    EXPECT_EQ(rig.read_file("/shard/volumes/data", kSize - 512, 512), Bytes(512, '\0'));
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::store
