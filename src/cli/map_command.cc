@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/reader.h"
+#include "config/change.h"
 #include "config/load.h"
 #include "map/mapper.h"
 #include "map/protocol.h"
@@ -15,6 +16,7 @@ namespace tidemark::cli {
 namespace {
 
 constexpr Nanos kRoundInterval = 200ms;
+constexpr Nanos kFileInterval = 1s;
 
 struct MapOptions {
   std::string config_path;
@@ -42,16 +44,20 @@ Result<std::string> choose_node(const MapOptions& options) {
   return fail("{} has the keys of {} nodes: give --name", config->tls_dir, nodes.size());
 }
 
+Result<config::Config> read_own_part(const std::string& path, const std::string& name) {
+  const auto text = config::read_config_text(path);
+  TRY(text);
+  auto config = config::parse_own_part(*text, path, name);
+  if (config && !config->nodes.contains(name)) return fail("{} has no node \"{}\"", path, name);
+  return config;
+}
+
 Result<Hold> take_hold(const MapOptions& options) {
   const auto chosen = choose_node(options);
   TRY(chosen);
   const std::string& name = *chosen;
-  const std::string& path = options.config_path;
-  const auto text = config::read_config_text(path);
-  TRY(text);
-  auto config = config::parse_own_part(*text, path, name);
+  auto config = read_own_part(options.config_path, name);
   TRY(config);
-  if (!config->nodes.contains(name)) return fail("{} has no node \"{}\"", path, name);
   if (geteuid() != 0) return fail("only root can map and unmap devices");
   auto netlink = map::Netlink::open();
   TRY(netlink);
@@ -66,15 +72,14 @@ Result<Hold> take_hold(const MapOptions& options) {
               map::SystemdTargets(folder)};
 }
 
-Status run_map(const MapOptions& options) {
-  auto hold = take_hold(options);
-  TRY(hold);
-  const auto opened = open_beside_node(hold->config, hold->node.site, hold->node.name);
+// Until the node cannot be followed, and the file gives it other addresses or folders.
+Result<config::Config> follow_node(const std::string& path, Hold& hold) {
+  const auto opened = open_beside_node(hold.config, hold.node.site, hold.node.name);
   TRY(opened);
   Session& session = **opened;
   std::optional<map::Caller> caller;
   auto ask = [&](const std::vector<std::string>& in_use) {
-    if (!caller || caller->is_closed()) caller.emplace(session.env(), hold->node.name);
+    if (!caller || caller->is_closed()) caller.emplace(session.env(), hold.node.name);
     map::proto::Request request;
     request.set_looks_for_users(true);
     request.mutable_in_use()->Assign(in_use.begin(), in_use.end());
@@ -87,9 +92,10 @@ Status run_map(const MapOptions& options) {
              return volume.name() == device.name && volume.connection() == map::proto::Volume::LIVE;
            });
   };
-  map::KernelDevices devices(hold->netlink, hold->node, is_connected);
-  map::Mapper mapper(devices, hold->targets, session.env().log);
+  map::KernelDevices devices(hold.netlink, hold.node, is_connected);
+  map::Mapper mapper(devices, hold.targets, session.env().log);
   std::string last_problem;
+  map::Time read_file_at;
   for (;; session.sleep(kRoundInterval)) {
     const auto answer = ask(mapper.in_use());
     const Status followed = answer ? mapper.follow(answer->reply) : std::unexpected(answer.error());
@@ -97,6 +103,21 @@ Status run_map(const MapOptions& options) {
     if (std::exchange(last_problem, problem) != problem && !followed) {
       session.env().log.warn("{}{}", answer ? "" : "the devices wait: ", problem);
     }
+    if (followed || map::now() < read_file_at) continue;
+    read_file_at = map::now() + kFileInterval;
+    auto file = read_own_part(path, hold.node.name);
+    if (file && !config::has_same_own_part(*file, hold.config, hold.node.name)) return file;
+  }
+}
+
+Status run_map(const MapOptions& options) {
+  auto hold = take_hold(options);
+  TRY(hold);
+  for (;;) {
+    auto changed = follow_node(options.config_path, *hold);
+    TRY(changed);
+    hold->config = std::move(*changed);
+    hold->node = hold->config.nodes.at(hold->node.name);
   }
 }
 

@@ -47,9 +47,10 @@ using OwedStarts = std::map<std::string, bool>;
 class Targets {
  public:
   virtual ~Targets() = default;
-  virtual Status start(const std::vector<std::string>& targets) = 0;  // Does not wait for them.
+  virtual Status start(
+      const std::string& target) = 0;  // Does not wait for it, and cancels no stop.
   virtual Status begin_stop(const std::string& target) = 0;
-  virtual bool is_stopping(const std::string& target) = 0;  // Since begin_stop().
+  virtual bool is_stopping(const std::string& target) = 0;  // Whoever began that. True if unknown.
   virtual bool is_down(const std::string& target) = 0;      // Or someone is stopping it.
   // These outlast the process, as the devices do.
   virtual OwedStarts recall() = 0;

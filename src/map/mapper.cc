@@ -84,10 +84,12 @@ Status Mapper::follow(const proto::Report& report) {
     if (!is_whole) outcome = std::unexpected(is_whole.error());
     if (is_whole.value_or(false) && owed_[target]) to_start.push_back(target);
   }
-  if (to_start.empty()) return outcome;
-  TRY(targets_.start(to_start));
   owed = owed_;
-  for (const std::string& target : to_start) owed[target] = false;
+  for (const std::string& target : to_start) {
+    const Status started = targets_.start(target);
+    if (!started) outcome = started;
+    owed[target] = !started;
+  }
   TRY(note(owed));
   return outcome;
 }
@@ -102,7 +104,9 @@ Result<bool> Mapper::follow(const std::string& target, Database& database, bool 
   }
   for (const auto& [name, device] : database.devices) TRY(devices_.keep(device));
   TRY(grow(database));
-  if (targets_.is_stopping(target)) return false;
+  // A database at rest needs no word from systemd.
+  const bool has_work = owed_[target] || database.devices.size() < database.volumes.size();
+  if (has_work && targets_.is_stopping(target)) return false;
   bool is_whole = !database.volumes.empty() && !database.awaits_a_device;
   for (const auto& [name, volume] : database.volumes) {
     is_whole &= !volume->export_name().empty() && !volume->is_split();
@@ -173,7 +177,7 @@ Status Mapper::release(const std::string& target, const Database& database, bool
 
 // The next drill is another one, so its target starts whatever became of this one's.
 Status Mapper::stop(const std::string& target, bool is_drill) {
-  if (targets_.is_stopping(target)) return {};
+  if (targets_.is_stopping(target) && (!is_drill || owed_[target])) return {};
   OwedStarts owed = owed_;
   owed[target] = owed[target] || is_drill || !targets_.is_down(target);
   Status noted = note(owed);

@@ -13,6 +13,18 @@ namespace tidemark::map {
 namespace {
 
 constexpr Nanos kRetryDelay = 5s;
+constexpr Nanos kLookInterval = 200ms;
+
+std::optional<std::set<std::string>> units_with_a_stop_job() {
+  const auto jobs = Child::output_of({"systemctl", "list-jobs", "--no-legend", "--full"});
+  if (!jobs) return std::nullopt;
+  std::set<std::string> units;
+  std::istringstream words(*jobs);
+  for (std::string number, unit, type, state; words >> number >> unit >> type >> state;) {
+    if (type == "stop") units.insert(unit);
+  }
+  return units;
+}
 
 }  // namespace
 
@@ -20,26 +32,34 @@ constexpr Nanos kRetryDelay = 5s;
 SystemdTargets::SystemdTargets(const std::string& folder)
     : has_systemd_(access("/run/systemd/system", F_OK) == 0), memory_path_(folder + "/owed") {}
 
-Status SystemdTargets::start(const std::vector<std::string>& targets) {
+Status SystemdTargets::start(const std::string& target) {
   if (!has_systemd_) return {};
-  if (now() >= retry_at_) {
-    std::vector<std::string> words{"systemctl", "start", "--no-block"};
-    words.insert(words.end(), targets.begin(), targets.end());
-    if (Child::output_of(words)) return {};
-    retry_at_ = now() + kRetryDelay;
+  if (now() >= retry_at_[target]) {
+    if (Child::output_of({"systemctl", "start", "--no-block", "--job-mode=fail", target}))
+      return {};
+    retry_at_[target] = now() + kRetryDelay;
   }
-  return fail("cannot start {}", fmt::join(targets, ", "));
+  return fail("cannot start {}", target);
 }
 
 Status SystemdTargets::begin_stop(const std::string& target) {
   if (!has_systemd_) return {};
-  auto child = Child::run({"systemctl", "stop", target}, Child::Voice::kHeard);
-  TRY(child);
-  stops_[target] = std::move(*child);
+  if (!Child::output_of({"systemctl", "stop", "--no-block", target})) {
+    return is_down(target) ? Status{} : fail("cannot stop {}", target);
+  }
+  if (stopping_) stopping_->insert(target);
   return {};
 }
 
-bool SystemdTargets::is_stopping(const std::string& target) { return stops_[target].is_running(); }
+// A target's job ends after those of its units, which are ordered after it.
+bool SystemdTargets::is_stopping(const std::string& target) {
+  if (!has_systemd_) return false;
+  if (now() >= look_again_at_) {
+    stopping_ = units_with_a_stop_job();
+    look_again_at_ = now() + kLookInterval;
+  }
+  return !stopping_ || stopping_->contains(target);
+}
 
 // A unit is listed if it is active or has a job, which then has a column.
 bool SystemdTargets::is_down(const std::string& target) {

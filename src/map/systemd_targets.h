@@ -2,6 +2,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 
 #include "map/child.h"
 #include "map/machine.h"
@@ -12,7 +14,7 @@ class SystemdTargets : public Targets {
  public:
   explicit SystemdTargets(const std::string& folder);  // For its memory. A reboot must empty it.
 
-  Status start(const std::vector<std::string>& targets) override;
+  Status start(const std::string& target) override;
   Status begin_stop(const std::string& target) override;
   bool is_stopping(const std::string& target) override;
   bool is_down(const std::string& target) override;
@@ -22,8 +24,10 @@ class SystemdTargets : public Targets {
  private:
   bool has_systemd_;
   std::string memory_path_;
-  Time retry_at_;                       // After a start that failed.
-  std::map<std::string, Child> stops_;  // By target.
+  std::map<std::string, Time> retry_at_;  // By target, after a start that failed.
+  // The units with a stop job, from one look that does for all targets of a round.
+  std::optional<std::set<std::string>> stopping_;
+  Time look_again_at_;
 };
 
 }  // namespace tidemark::map

@@ -46,7 +46,7 @@ class Mapping : public testing::Test, private Devices, private Targets {
   std::set<std::string> mounted;
   Grown growth = Grown::kDone;
   std::string released_database;
-  std::string refused;  // The kernel cannot add this one.
+  std::string refused;  // The kernel cannot add this device, or systemd start this target.
 
  private:
   Result<std::vector<Device>> list() override {
@@ -79,10 +79,10 @@ class Mapping : public testing::Test, private Devices, private Targets {
     if (volumes.contains(device.name)) volumes[device.name].set_connection(Volume::NONE);
     return note("remove " + device.name);
   }
-  Status start(const std::vector<std::string>& targets) override {
-    for (const std::string& one : targets) TRY(note("start " + one));
-    running.insert(targets.begin(), targets.end());
-    return {};
+  Status start(const std::string& one) override {
+    if (one == refused) return fail("masked");
+    running.insert(one);
+    return note("start " + one);
   }
   Status begin_stop(const std::string& one) override {
     stopping.insert(one);
@@ -289,6 +289,17 @@ TEST_F(Mapping, ADatabaseStartsOnlyWholeAndHoldsUpNoOther) {
   EXPECT_THAT(follow(), ElementsAre("add b.data", "add c.log", "start tidemark-database@c.target"));
   refused.clear();
   EXPECT_THAT(follow(), ElementsAre("add b.log", "start tidemark-database@b.target"));
+}
+
+TEST_F(Mapping, ATargetThatCannotStartHasNoOtherStartedTwice) {
+  serve("b.log", "b");
+  serve("c.log", "c");
+  refused = target_of("b", false);
+  EXPECT_THAT(follow(), ElementsAre("add b.log", "add c.log", "start tidemark-database@c.target"));
+  running.clear();
+  EXPECT_THAT(follow(), IsEmpty());
+  refused.clear();
+  EXPECT_THAT(follow(), ElementsAre("start tidemark-database@b.target"));
 }
 
 TEST_F(Mapping, ADrillHasATargetOfItsOwnAndIsNeverReconnected) {
