@@ -7,6 +7,11 @@ there 30 s later, with no warning. No answered write was lost.
 
 **Cause.** By reading: `move` releases only the databases of a node that serves, and the mapper hears only from its own node.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** While its node is silent, the mapper asks the site's other nodes every 5 s. If one owns a volume's shard and takes its writes, the target is stopped and the device
+removed. That covers a handover from a dead or hung node too.
 
-**Test.** `test_a_database_that_is_moved_from_a_stopped_node_stops_there`, expected to fail.
+**Rejected.** Refusing the move: it is the way to get the mail back while a host is down, and no command can tell a stopped node from a dead host.
+
+**Left.** The mount's cache is lost, as in a crash. A host that is cut off learns nothing until it is back, and its devices wait.
+
+**Tests.** `Mapping.WithoutItsNodeItGivesUpOnlyWhatAnotherServes`, and the last step of `test_mail_follows_a_move_and_the_loss_of_a_host`.

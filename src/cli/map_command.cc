@@ -6,6 +6,7 @@
 #include "cli/reader.h"
 #include "config/change.h"
 #include "config/load.h"
+#include "map/elsewhere.h"
 #include "map/mapper.h"
 #include "map/protocol.h"
 #include "map/systemd_targets.h"
@@ -17,6 +18,7 @@ namespace {
 
 constexpr Nanos kRoundInterval = 200ms;
 constexpr Nanos kFileInterval = 1s;
+constexpr Nanos kSiteInterval = 5s;
 
 struct MapOptions {
   std::string config_path;
@@ -72,6 +74,17 @@ Result<Hold> take_hold(const MapOptions& options) {
               map::SystemdTargets(folder)};
 }
 
+// A node that is away cannot say that its shards were handed over. `site` is opened if need be.
+Status follow_site(const Invocation& as_node, std::unique_ptr<Session>& site, map::Mapper& mapper) {
+  if (!site) {
+    auto opened = open_to_read(as_node);
+    TRY(opened);
+    site = std::move(*opened);
+  }
+  const admin::Answers answers = site->desk().ask(as_node.site);
+  return mapper.give_up(map::volumes_served_elsewhere(site->config(), answers, as_node.identity));
+}
+
 // Until the node cannot be followed, and the file gives it other addresses or folders.
 Result<config::Config> follow_node(const std::string& path, Hold& hold) {
   const auto opened = open_beside_node(hold.config, hold.node.site, hold.node.name);
@@ -96,12 +109,22 @@ Result<config::Config> follow_node(const std::string& path, Hold& hold) {
   map::Mapper mapper(devices, hold.targets, session.env().log);
   std::string last_problem;
   map::Time read_file_at;
+  map::Time ask_site_at = map::now() + kSiteInterval;
+  std::unique_ptr<Session> site;
   for (;; session.sleep(kRoundInterval)) {
     const auto answer = ask(mapper.in_use());
     const Status followed = answer ? mapper.follow(answer->reply) : std::unexpected(answer.error());
     const std::string problem = followed ? "" : followed.error().message;
     if (std::exchange(last_problem, problem) != problem && !followed) {
       session.env().log.warn("{}{}", answer ? "" : "the devices wait: ", problem);
+    }
+    if (answer) {
+      site.reset();
+      ask_site_at = map::now() + kSiteInterval;
+    } else if (map::now() >= ask_site_at) {
+      const Status asked = follow_site({path, hold.node.site, hold.node.name}, site, mapper);
+      if (!asked) session.env().log.warn("{}", asked.error().message);
+      ask_site_at = map::now() + kSiteInterval;
     }
     if (followed || map::now() < read_file_at) continue;
     read_file_at = map::now() + kFileInterval;

@@ -94,6 +94,17 @@ Status Mapper::follow(const proto::Report& report) {
   return outcome;
 }
 
+Status Mapper::give_up(const std::set<std::string>& served_elsewhere) {
+  const auto devices = devices_.list();
+  TRY(devices);
+  Status outcome;
+  for (const Device& device : *devices) {
+    if (!served_elsewhere.contains(device.name)) continue;
+    if (Status ended = end(device, "another node serves it"); !ended) outcome = std::move(ended);
+  }
+  return outcome;
+}
+
 // True if the database can run.
 Result<bool> Mapper::follow(const std::string& target, Database& database, bool is_released) {
   TRY(remove_what_ended(database));

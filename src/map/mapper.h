@@ -3,7 +3,7 @@
 // Invariants: a device gets a new connection only to the export that it had. A target starts only
 // when every volume of its database is mapped. A database that has lost a device is mapped again
 // only after its target has stopped. A target that the operator has stopped stays so for as long as
-// this node serves its database. With no report nothing is done, so the devices wait.
+// this node serves its database. With no report the devices wait, unless another node serves them.
 //
 // A device cannot change its target. If its volume goes to another database, the old target is
 // stopped, and the device is mapped anew once nobody uses it.
@@ -27,6 +27,8 @@ class Mapper {
 
   // A step that fails is tried again in the next call, and holds up no other database.
   Status follow(const proto::Report& report);
+  // For a node that gives no report.
+  Status give_up(const std::set<std::string>& served_elsewhere);
   // The devices that the last call could not release.
   const std::vector<std::string>& in_use() const { return in_use_; }
 

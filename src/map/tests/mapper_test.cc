@@ -302,6 +302,13 @@ TEST_F(Mapping, ATargetThatCannotStartHasNoOtherStartedTwice) {
   EXPECT_THAT(follow(), ElementsAre("start tidemark-database@b.target"));
 }
 
+TEST_F(Mapping, WithoutItsNodeItGivesUpOnlyWhatAnotherServes) {
+  serve("b.log", "b");
+  follow();
+  EXPECT_TRUE(mapper->give_up({"b.log", "c.log"}));
+  EXPECT_THAT(follow(), ElementsAre("stop tidemark-database@b.target", "remove b.log"));
+}
+
 TEST_F(Mapping, ADrillHasATargetOfItsOwnAndIsNeverReconnected) {
   serve("drill/a.log");
   EXPECT_THAT(follow(), ElementsAre("add drill/a.log", "start tidemark-drill@a.target"));

@@ -1,0 +1,15 @@
+// What a host can learn from the rest of its site while its own node is away. No I/O.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "admin/survey.h"
+
+namespace tidemark::map {
+
+// Those whose shard another node than `self` owns, and takes writes for.
+std::set<std::string> volumes_served_elsewhere(const config::Config& config,
+                                               const admin::Answers& site, const std::string& self);
+
+}  // namespace tidemark::map
