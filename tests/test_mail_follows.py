@@ -11,9 +11,11 @@ from typing import Iterator
 import pytest
 
 from guest import Guest
-from harness import Lab, run, wait_until
+from harness import BIN, Lab, run, wait_until
+from harness.programs import words
 from mail_host import EXAMPLE, install_dovecot, make_file_systems, map_on_hosts
 from postgresql_host import POSTGRESQL, install_postgresql, make_postgresql_images
+from steps import edit
 
 IMAP_PORT = 14300
 PSQL = f"{POSTGRESQL}/psql -U postgres -Atc"
@@ -81,6 +83,32 @@ def log_in(proxy: str) -> imaplib.IMAP4:
     return wait_until(attempt, "mail to be served", timeout=240)
 
 
+def restart_mapper_while_an_engine_stops(lab: Lab, host: Guest) -> None:
+    host.run(f"""systemd-run -p Requires=mail-volumes@db000.service \\
+          -p After=mail-volumes@db000.service -p TimeoutStopSec=infinity \\
+          -p 'ExecStop=sh -c "until test -e /run/go; do sleep 1; done"' sleep infinity
+        systemctl stop map-east-0
+        tidemark unmap db000 --yes --config {lab.config} --name east-0 &>/run/said
+        systemctl start map-east-0""")
+    for _ in range(2):  # Each round begins by removing such a link.
+        host.run("ln -s /dev/nbd99 /dev/tidemark/stale")
+        host.wait_for("[[ ! -L /dev/tidemark/stale ]]")
+    host.run("test ! -L /dev/tidemark/db000.log; touch /run/go")
+    host.wait_for("systemctl is-active dovecot@db000")
+
+
+def change_the_port(lab: Lab, host: Guest) -> None:
+    members = lab.members()
+    old, new = (f"{members['east-0']['address']}:{port}" for port in (7400, 7410))
+    lab.stop("east-0")
+    edit(lab, old, new)
+    lab.tidemark("reload", site="east", yes=True)
+    host.run(f"sed -i s/{old}/{new}/ {lab.config}")
+    # The lab's own `start` would wait for the old port.
+    lab.spawn("east-0", *words("nsenter", "--net", f"--target={members['east-2']['pid']}",
+                               BIN / "tidemark", "node", config=lab.config, name="east-0"))
+
+
 def test_mail_follows_a_move_and_the_loss_of_a_host(lab: Lab, hosts: dict[str, Guest]) -> None:
     start_hosts(lab, hosts)
     proxy = start_proxy(lab, list(hosts))
@@ -115,3 +143,7 @@ def test_mail_follows_a_move_and_the_loss_of_a_host(lab: Lab, hosts: dict[str, G
     hosts["east-1"].wait_for("[[ ! -L /dev/tidemark/db000.log ]]")
     hosts["east-1"].wait_for("! systemctl is-active pg@db003 dovecot@db000")
     lab.start("east-1")
+
+    restart_mapper_while_an_engine_stops(lab, hosts["east-0"])
+    change_the_port(lab, hosts["east-0"])
+    save_on("east-0", "fourth")
