@@ -117,9 +117,13 @@ def test_dovecot_follows_its_database_through_a_restore_a_switchover_and_a_promo
     host = MailHost(lab, guest)
     host.await_mail_on("east-0")
     host.deliver("first")
+    guest.run("ln -s ../dm-0 /dev/tidemark/of-lvm; systemctl isolate multi-user.target")
+    guest.wait_for("[[ -z $(systemctl list-jobs --no-legend) ]]")
+    guest.run("systemctl is-active dovecot@db000")
     lab.kill("east-0")
     lab.start("east-0")
     host.deliver("second")
+    guest.run("test -L /dev/tidemark/of-lvm")
     assert not re.search(KERNEL_ERRORS, guest.run("dmesg"))
 
     # The volumes go back under the mounted file systems.

@@ -6,6 +6,6 @@
 
 **Cause.** `read_links` in `map/sysfs.cc` calls every link in that folder stale unless it leads to one of the mapper's devices.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** Only a link to an nbd device can be stale.
 
-**Test.** `test_the_mapper_spares_a_link_to_another_kind_of_device`, expected to fail.
+**Test.** A step of `test_dovecot_follows_its_database_through_a_restore_a_switchover_and_a_promotion`.

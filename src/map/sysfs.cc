@@ -29,7 +29,8 @@ Result<Links> read_links() try {
   for (const fs::directory_entry& entry : fs::recursive_directory_iterator(kFolder)) {
     std::error_code is_no_link;  // Or no longer.
     const std::string disk = fs::read_symlink(entry, is_no_link).filename();
-    if (is_no_link) continue;
+    // An LVM group named "tidemark" has its links here too.
+    if (is_no_link || !disk.starts_with("nbd")) continue;
     Device device;
     std::ifstream(fs::path("/sys/block") / disk / "backend") >> device.name >> device.node >>
         device.target >> device.export_name;
