@@ -20,6 +20,7 @@ so a busy device is first drained of those with 1 s, by a write to sysfs, and gr
 If the limit may have struck, the device is replaced and its database restarts. Whatever opens a device or writes to sysfs is a child process.
 
 **What is left.** A crash within the freeze, which lasts as long as the requests under way, gives that device errors
-instead of a pause. No answered write is lost.
+instead of a pause. No answered write is lost. `test_a_device_waits_through_a_crash_as_it_grows` shows it (K44), and is expected to fail.
+No way is known to keep requests from a device while it is resized: `fsfreeze` lets reads pass, and a write to sysfs ends its own freeze.
 
 **Test.** `test_a_busy_device_grows_and_a_crash_meanwhile_hangs_none`.

@@ -6,7 +6,7 @@
 a restart of under 9 s gave `EIO`.
 
 **Cause.** A stopping node closed its connections once, and went on accepting while it waited for a paused shard. qemu came back at once, and the real stop then
-failed its requests. Only the kernel's names were refused. The second fault was the manual's: qemu doubles its pause between attempts, up to 16 s.
+failed its requests. Only the kernel's names were refused. The second fault was the manual's: qemu doubles its pause between attempts, up to 16 s. They came at 0, 1, 3, 7, 15, 31 and 47 s.
 
 **Fix.** `Desk::open` refuses every client once the node is stopping. The manual asks for a margin of 20 s. No process of the node runs during
 that pause, so the product cannot shorten it.

@@ -1,0 +1,57 @@
+"""Open bugs of a client's connection."""
+
+import socket
+import struct
+from contextlib import closing
+from pathlib import Path
+from tempfile import mkdtemp
+
+from expected import may_show, promise, shows
+from guest import Guest
+from harness import BIN, Lab
+from harness.programs import words
+from mail_host import map_from_outside
+from steps import BLOCK, MAIL, MIB, edit, small_lab
+
+
+@shows("K26: a proxy with both clients in one process delivers the dead one's write last.")
+def test_one_proxy_at_the_unix_socket_does_not_undo_a_successors_write(lab: Lab) -> None:
+    """This process is the proxy."""
+    small_lab(lab, hosts=1)
+    with socket.socket(socket.AF_UNIX) as dead:
+        dead.connect(lab.exports("east")["db000.data"].split("?socket=")[1])
+        replies = dead.makefile("rb")
+        dead.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 10) + b"db000.data")
+        assert len(replies.read(28)) == 28
+        successor = lab.connect("east", "db000.data")
+        successor.pwrite(MAIL, 0)
+        dead.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 7, 0, BLOCK) + b"o" * BLOCK)
+        replies.read(16)
+    with promise():
+        assert successor.pread(BLOCK, 0) == MAIL
+
+
+@may_show("K44: a connection that ends within the freeze of a growth gives errors, not a pause.")
+def test_a_device_waits_through_a_crash_as_it_grows(lab: Lab) -> None:
+    small_lab(lab, hosts=1, standby_nodes=1, disks="ext4", disk_size="512MiB", no_start=True)
+    with closing(Guest(Path(mkdtemp(prefix="tidemark-")), "6.12")) as guest:
+        map_from_outside(lab, guest)
+        guest.boot()
+        guest.wait_for("systemctl is-active tidemark-database@db000.target")
+        lab.slow("east-0", disk="100ms")
+        guest.run("""for writer in {1..8}; do
+          dd if=/dev/urandom of=/dev/tidemark/db000.data bs=4K oflag=direct &>/dev/null & done""")
+        edit(lab, r'(name = "db000.data"\nsize = )"16MiB"', r'\1"32MiB"')
+        lab.spawn("reload", *words(BIN / "tidemark", "reload", config=lab.config, site="east"))
+        size = "/sys/block/$(basename $(readlink /dev/tidemark/db000.data))/size"
+        guest.run(f"""mapper=$(systemctl show -P MainPID map-east-0)
+            proxy=$(systemctl show -P MainPID east-0)
+            size={size}
+            until read -d '' place </proc/$mapper/wchan; read sectors <$size
+              [[ $place = *freeze* || $sectors = {32 * MIB // 512} ]]; do :; done
+            kill -KILL $proxy""")
+        lab.slow("east-0")
+        guest.wait_for(f"[[ $(<{size}) = {32 * MIB // 512} ]]")
+        guest.wait_for("dd if=/dev/tidemark/db000.data of=/dev/null iflag=direct count=1")
+        with promise():
+            assert "I/O error" not in guest.run("dmesg")
