@@ -39,6 +39,9 @@ void order_rejoin(Survey& survey, const config::Config& config, const std::strin
                   std::uint64_t epoch, Callback<Result<SiteStatus>> done) {
   proto::Request order;
   order.set_rejoin(epoch);
+  const auto warrant = wire::sign_rejoin(survey.network(), epoch, site);
+  if (!warrant) return done(std::unexpected(warrant.error()));
+  order.set_rejoin_warrant(*warrant);
   give_order(survey, config, site, order,
              [done = std::move(done)](Result<SiteStatus> status) mutable {
                if (status &&

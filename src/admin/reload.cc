@@ -7,6 +7,7 @@
 #include "admin/consent.h"
 #include "admin/orders.h"
 #include "admin/reload_turns.h"
+#include "admin/signed_epoch.h"
 #include "admin/snapshot_losses.h"
 #include "group/lines.h"
 #include "wire/etcd_stall.h"
@@ -49,12 +50,17 @@ class Reload {
     env::Etcd& etcd = etcd_of(source_);
     TRY(unchanged(read_present(etcd)));
     TRY(unchanged(rehearse()));
+    TRY(unchanged(group::check_fits_etcd(next_edition())));
     describe();
     if (options_.is_dry_run) return {};
     if (!removals_.empty() && !options_.may_remove) {
       return needs_yes("nothing was changed: add --yes to remove");
     }
     if (must_commit_first()) TRY(unchanged(await_commit()));
+    const auto signed_epoch = sign_epoch_again(desk_, source_, before_[source_],
+                                               latest().value_or(Edition{}).signed_epoch());
+    TRY(signed_epoch);
+    signed_epoch_ = *signed_epoch;
     const auto edition = is_present() ? Result<Edition>(*latest()) : accept(etcd);
     TRY(edition);
     // The standby takes only volumes that its config has.
@@ -266,6 +272,7 @@ class Reload {
            (group::is_first_of(file_, *accepted_.edition) ||
             group::check_warrant(desk_.env().network, *accepted_.edition)) &&
            accepted_.edition->version().epoch() == epoch_ &&
+           accepted_.edition->signed_epoch() == signed_epoch_ &&
            accepted_.edition->text() == file_.text && changes_.empty() && removals_.empty();
   }
 
@@ -291,7 +298,7 @@ class Reload {
     });
   }
 
-  Result<Edition> accept(env::Etcd& etcd) {
+  Edition next_edition() const {
     std::vector<Edition> earlier;
     std::uint64_t serial = 1;  // The leader's first, which only silent nodes may hold.
     if (accepted_.edition) {
@@ -307,7 +314,12 @@ class Reload {
         earlier.push_back(reply.edition());
       }
     }
-    Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
+    return group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
+  }
+
+  Result<Edition> accept(env::Etcd& etcd) {
+    Edition edition = next_edition();
+    edition.set_signed_epoch(signed_epoch_);
     TRY(unchanged(group::add_warrant(desk_.env().network, edition)));
     const auto swapped = swap_in(etcd, edition);
     if (!swapped) {
@@ -446,6 +458,7 @@ class Reload {
   std::set<std::string> changes_;
   std::set<std::string> removals_;
   group::Removals removed_;
+  Bytes signed_epoch_;
   bool has_lost_to_the_first_ = false;
 };
 

@@ -48,6 +48,7 @@ class Survey {
   // Asks twice: the first round connects, and learns the record that the second is judged by.
   void ask_afresh(Callback<Answers> done, Nanos patience = 1s);
   const wire::SiteRecord& highest() const { return highest_; }
+  env::Network& network() const { return env_.network; }
   void learn(const wire::SiteRecord& record);
 
  private:

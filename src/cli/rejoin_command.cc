@@ -125,6 +125,12 @@ Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
   } else if ((!absent->empty() || !stalled.empty()) && !options.yes) {
     return admin::needs_yes("nothing was changed: add --yes to go on without {}",
                             fmt::join(options.without_nodes, ", "));
+  } else if (!options.yes) {
+    // One node's word makes the site look like a standby.
+    for (const auto& [node, answer] : session.desk().ask(invocation.site).nodes) {
+      if (wire::role_of(answer.record(), invocation.site) == wire::Role::kStandby) continue;
+      return admin::needs_yes("nothing was changed: add --yes to have {} rejoin too", node);
+    }
   }
   TRY(session.await<Result<admin::SiteStatus>>([&](auto done) {
     order_rejoin(survey, session.config(), invocation.site, status.epoch.number(), done);

@@ -93,6 +93,14 @@ bool is_first_of(const config::Document& file, const Edition& edition) {
   return terms_of(edition) == terms_of(make_edition(file, edition.version().epoch(), 1));
 }
 
+Status check_fits_etcd(const Edition& edition) {
+  // The default of etcd's --max-request-bytes, less room for the signatures and the request.
+  constexpr std::uint64_t kMostBytes = (1536 - 16) * kKiB;
+  if (edition.ByteSizeLong() <= kMostBytes) return {};
+  return fail("the config is {} bytes too large for etcd: shorten the file, as by its comments",
+              edition.ByteSizeLong() - kMostBytes);
+}
+
 Status add_warrant(env::Network& network, Edition& edition) {
   auto signature = network.sign(terms_of(edition));
   TRY(signature);

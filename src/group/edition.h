@@ -34,6 +34,8 @@ Edition make_edition(const config::Document& file, std::uint64_t epoch, std::uin
                      std::vector<Edition> earlier = {}, Removals removals = {});
 // Whether it is what a group that runs on `file` makes its first edition, with no operator.
 bool is_first_of(const config::Document& file, const Edition& edition);
+// Fails unless etcd takes it in one request, once it is signed.
+Status check_fits_etcd(const Edition& edition);
 Status add_warrant(env::Network& network, Edition& edition);
 // Fails unless an operator of the group has signed it.
 Status check_warrant(env::Network& network, const Edition& edition);

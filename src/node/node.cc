@@ -362,6 +362,10 @@ bool Node::is_worth_keeping(const std::string& name) const {
 admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   admin::proto::NodeStatus status;
   *status.mutable_record() = record();
+  if (const auto again = wire::unpack<wire::Epoch>(keeper_.edition().signed_epoch());
+      again && wire::has_same_terms(*again, record().epoch())) {
+    status.mutable_record()->mutable_epoch()->set_warrant(again->warrant());
+  }
   status.set_is_reloading(is_reloading() ||
                           std::ranges::any_of(std::views::values(shards_), &Shard::is_growing));
   for (const auto& [name, client] : opened_) {
@@ -513,10 +517,15 @@ void Node::obey(const admin::proto::Request& order, const std::string& from) {
   if (is_stopping_) return;  // Its shards would not store the rejoin that its answer confirmed.
   wire::SiteRecord rejoined = record();
   wire::raise(rejoined, order.known());
-  if (!rejoined.deposed() || rejoined.epoch().number() != order.rejoin()) return;
-  env_.log.info("{} orders site {} to rejoin", from, self_.site);
   rejoined.set_deposed(false);
-  gate_.vouch_for(rejoined.epoch());
+  rejoined.set_rejoin_warrant(order.rejoin_warrant());
+  if (rejoined.epoch().number() != order.rejoin() ||
+      wire::role_of(rejoined, self_.site) != wire::Role::kStandby ||
+      (!record().deposed() && record().epoch().number() == order.rejoin())) {
+    return;
+  }
+  env_.log.info("{} orders site {} to rejoin", from, self_.site);
+  gate_.vouch_for_rejoin(rejoined.epoch());
   membership_->learn(rejoined);
 }
 

@@ -19,6 +19,10 @@ Bytes terms_of(Epoch epoch) {
   return "epoch\n" + bytes;
 }
 
+Bytes terms_of_rejoin(std::uint64_t epoch, const std::string& site) {
+  return fmt::format("rejoin\n{} {}", epoch, site);
+}
+
 }  // namespace
 
 bool has_same_terms(const Epoch& a, const Epoch& b) {
@@ -40,6 +44,15 @@ Status check_warrant(env::Network& network, ByteView statement, ByteView warrant
   const auto signer = network.signer_of(statement, warrant);
   TRY(signer);
   return signer->is_operator ? Status{} : fail("it is signed by {}, no operator", signer->name);
+}
+
+Result<Bytes> sign_rejoin(env::Network& network, std::uint64_t epoch, const std::string& site) {
+  return network.sign(terms_of_rejoin(epoch, site));
+}
+
+Status check_rejoin(env::Network& network, const SiteRecord& record, const std::string& site) {
+  return check_warrant(network, terms_of_rejoin(record.epoch().number(), site),
+                       record.rejoin_warrant());
 }
 
 }  // namespace tidemark::wire

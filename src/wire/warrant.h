@@ -15,4 +15,8 @@ Status check_warrant(env::Network& network, ByteView statement, ByteView warrant
 Status add_warrant(env::Network& network, Epoch& epoch);
 Status check_warrant(env::Network& network, const Epoch& epoch);
 
+// The same for the decision that the site which `epoch` deposed gives up its image.
+Result<Bytes> sign_rejoin(env::Network& network, std::uint64_t epoch, const std::string& site);
+Status check_rejoin(env::Network& network, const SiteRecord& record, const std::string& site);
+
 }  // namespace tidemark::wire

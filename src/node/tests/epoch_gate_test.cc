@@ -176,5 +176,90 @@ TEST_F(Warrants, OneNodeDoesNot) {
   EXPECT_THAT(causes_of(group.look("east")), HasSubstr("does not enter epoch 2"));
 }
 
+// As after a new authority.
+TEST_F(Warrants, OneNodeDoesOnceAReloadHasSignedTheEpochAgain) {
+  group.stop_writes();
+  for (const char* node : {"east-0", "east-1"}) group.world.machine(node).kill();
+  group.world.run_for(1s);
+  order_unsigned({"west-0", "west-1"});
+  group.world.run_for(5s);
+  ASSERT_OK(group.reload());
+  group.file.bandwidth_cap = 100 * kMiB;
+  ASSERT_OK(group.reload());
+  for (const char* node : {"west-0", "west-1"}) group.stop(node);
+  for (const char* node : {"west-0", "east-0"}) group.start(node);
+  group.world.run_for(10s);
+  EXPECT_EQ(epoch_of("east-0"), 2);
+}
+
+TEST_F(Warrants, ARejoinInDoubtStillFences) {
+  group.world.network().partition("east", "west");
+  wire::SiteRecord forged = wire::record_entering(next_epoch(), "east");
+  ASSERT_OK(
+      wire::add_warrant(group.world.machine("console").env().network, *forged.mutable_epoch()));
+  forged.set_deposed(false);
+  group.world.etcd("east").put(site::kRecordKey, forged.SerializeAsString());
+  group.world.run_for(10s);
+  for (const char* node : {"east-0", "east-1"})
+    EXPECT_TRUE(group.host(node).node().record().deposed() && epoch_of(node) == 2) << node;
+}
+
+class RejoinWarrants : public Warrants {
+ protected:
+  void SetUp() override {
+    Warrants::SetUp();
+    ASSERT_OK(group.fail_over());
+    group.world.network().heal_all();
+    for (const char* node : {"east-0", "east-1"}) group.start(node);
+    ASSERT_OK(group.await("east", [](const auto& status) { return status.is_wholly_fenced; }));
+    group.world.run_for(10s);
+  }
+  bool is_fenced(const std::string& node) { return group.host(node).node().record().deposed(); }
+  Result<admin::SiteStatus> rejoin() {
+    admin::Desk desk = group.desk();
+    admin::Survey survey(desk.env(), group.file, "east");
+    survey.learn(desk.ask("east").highest);
+    return desk.await<Result<admin::SiteStatus>>(
+        [&](auto done) { admin::order_rejoin(survey, group.file, "east", 2, done); });
+  }
+};
+
+TEST_F(RejoinWarrants, ARejoinThatANodePutInEtcdIsOverwritten) {
+  wire::SiteRecord forged = group.host("east-0").node().record();
+  forged.set_deposed(false);
+  forged.set_rejoin_warrant(
+      *wire::sign_rejoin(group.world.machine("east-1").env().network, 2, "east"));
+  group.world.etcd("east").put(site::kRecordKey, forged.SerializeAsString());
+  group.world.run_for(20s);
+  EXPECT_TRUE(is_fenced("east-0") && is_fenced("east-1"));
+  EXPECT_TRUE(wire::parse_record(group.world.etcd("east").get(site::kRecordKey).value)->deposed());
+  ASSERT_OK(rejoin());
+  EXPECT_OK(group.await_commit("east"));
+}
+
+TEST_F(RejoinWarrants, ANodeThatMissedASignedRejoinFollows) {
+  group.stop("east-1");
+  ASSERT_OK(rejoin());
+  group.stop("east-0");
+  for (const char* node : {"east-0", "east-1"}) group.start(node);
+  group.world.run_for(10s);
+  EXPECT_FALSE(is_fenced("east-1"));
+}
+
+// As 0.2.0 ordered it.
+TEST_F(RejoinWarrants, ANodeThatMissedAnUnsignedOneAsksForTheOrderAgain) {
+  group.stop("east-1");
+  admin::proto::Request order;
+  order.set_rejoin(2);
+  ASSERT_OK(group.desk().order("east", order));
+  group.start("east-1");
+  group.world.run_for(10s);
+  EXPECT_TRUE(is_fenced("east-1"));
+  EXPECT_THAT(causes_of(group.look("east")), HasSubstr("`tidemark rejoin --yes` again"));
+  ASSERT_OK(rejoin());
+  EXPECT_FALSE(is_fenced("east-1"));
+  EXPECT_OK(group.await_commit("east"));
+}
+
 }  // namespace
 }  // namespace tidemark::node
