@@ -93,9 +93,8 @@ Status run_node(const NodeOptions& options) {
   os::Runtime& runtime = session.runtime();
   spdlog::logger& log = session.env().log;
   os::HeldDisk disk(runtime.disk(), *lock, self.data_dir);
-  const env::Env world{runtime.clock(),   runtime.loop(),     disk,
-                       runtime.network(), session.env().etcd, log};
-  node::FolderRoll roll(world, self.name);
+  node::FolderRoll roll(session.env(), self.name);
+  const env::Env world{runtime.clock(), runtime.loop(), disk, runtime.network(), roll, log};
   TRY(claim_folder(session, *seat, *stamps, *is_unlisted, roll));
   const auto bundled = setup::KeyRing::read_bundle(seat->config.tls_dir);
   TRY(bundled);

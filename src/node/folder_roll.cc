@@ -30,23 +30,46 @@ void FolderRoll::answer(bool is_lacking) {
 void FolderRoll::enrol(std::string id, bool is_vouched_for) {
   line_ = std::move(id) + "\n";
   is_vouched_for_ = is_vouched_for;
+  is_due_ = true;
+  try_to_enrol();
+}
+
+void FolderRoll::compare_and_swap(const std::string& key, env::Revision expected, Bytes value,
+                                  Callback<Result<std::optional<env::Revision>>> done) {
+  if (!is_due_) return env_.etcd.compare_and_swap(key, expected, std::move(value), std::move(done));
+  held_writes_.emplace_back(
+      [=, this, value = std::move(value), done = std::move(done)](const Status& enrolled) mutable {
+        if (!enrolled) return done(std::unexpected(enrolled.error()));
+        env_.etcd.compare_and_swap(key, expected, std::move(value), std::move(done));
+      });
   try_to_enrol();
 }
 
 void FolderRoll::try_to_enrol() {
+  if (std::exchange(is_trying_, true)) return;
+  retry_->cancel();
   env_.etcd.get(key_, lifetime_.guard([this](const Result<env::Entry>& roll) {
-    if (!roll) return retry_->set(kRetryDelay);
-    if (roll->value.contains(line_)) return;
+    if (!roll) return end_try(std::unexpected(roll.error()));
+    if (roll->value.contains(line_)) return end_try({});
     if (!roll->value.empty() && !is_vouched_for_) {
-      return env_.log.error(
+      env_.log.error(
           "etcd knows this node by other data folders: this one may be another group's. Restart "
           "the node, which then finds out");
+      return end_try({});
     }
-    env_.etcd.compare_and_swap(key_, roll->revision, roll->value + line_,
-                               lifetime_.guard([this](const auto& swapped) {
-                                 if (!swapped || !*swapped) retry_->set(kRetryDelay);
-                               }));
+    auto on_swap = [this](const Result<std::optional<env::Revision>>& swapped) {
+      if (!swapped) return end_try(std::unexpected(swapped.error()));
+      end_try(*swapped ? Status{} : fail("etcd's list of this node's data folders has changed"));
+    };
+    env_.etcd.compare_and_swap(key_, roll->revision, roll->value + line_, lifetime_.guard(on_swap));
   }));
+}
+
+void FolderRoll::end_try(const Status& outcome) {
+  is_trying_ = false;
+  is_due_ = !outcome;
+  if (is_due_) retry_->set(kRetryDelay);
+  for (auto& write : std::exchange(held_writes_, {})) write(outcome);
 }
 
 }  // namespace tidemark::node
