@@ -15,7 +15,7 @@ class RestoreFromCopies : public CopiesRig {
     group.world.network().between_sites().bytes_per_second = 20 * kKiB;
     Bytes content(4 * kMiB, '\0');
     for (char& byte : content) byte = static_cast<char>(group.world.random().next());
-    adopt("archive", "east-0", content.replace(0, kSize, mail));
+    adopt("archive", "east-0", content.replace(0, kSize, mail).replace(3 * kMiB, kSize, mail));
   }
   void replace_the_owner() {
     empty_the_disk_of("east-0");
@@ -88,6 +88,21 @@ TEST_F(RestoreFromCopies, TheLocalCopyGivesAShardWhoseFirstCopyHasNotCrossed) {
 }
 
 TEST_F(RestoreFromCopies, TheLocalCopyGivesAVolumeWhoseFirstCopyHasNotCrossed) {
+  start_all();
+  adopt_an_archive();
+  ASSERT_OK(group.reload());
+  run_for(3s);
+  ASSERT_OK(write("east", "archive", later));
+  replace_the_owner();
+  ASSERT_OK(restore());
+  EXPECT_THAT(plan.shards.at(0).withheld, ElementsAre("archive"));
+  EXPECT_TRUE(read("east", "archive@stale") == later);
+  Bytes far_in = blank;
+  group.machine("east-0").disk().peek("/archive")->read(3 * kMiB, far_in);
+  EXPECT_TRUE(far_in == mail);
+}
+
+TEST_F(RestoreFromCopies, TheLocalCopyGivesAVolumeThatTheStandbyNeverHeardOf) {
   group.file.mirrors = config::Mirrors::kOff;
   start_all();
   for (const char* node : {"west-0", "west-1"}) group.machine(node).kill();
