@@ -92,8 +92,8 @@ def test_a_node_with_a_secret_knows_the_marks_of_a_group_that_had_none(lab: Lab)
 def test_a_full_node_takes_a_peer_with_a_new_key(lab: Lab) -> None:
     lab.up(databases=2, volume_size="4MiB", journal_size="8MiB", disk_size="200MiB")
     lab.stop("west-1")
-    with open(lab.dir / "data/west-1/shards/.mark-keys", "r+b") as keys:
-        keys.write(b"damage")
+    for keys in (lab.dir / "data/west-1/shards").glob(".mark-keys*"):
+        keys.write_bytes(b"damage")
     lab.fill("west-0")
     lab.start("west-1")
     lab.connect("east", "db000.data").pwrite(b"mail", 0)

@@ -4,56 +4,14 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <cstring>
 
 #include "env/faults.h"
-#include "env/whole_file.h"
 #include "pki/authority.h"
 
 namespace tidemark::setup {
 namespace {
 
 using store::MarkKey;
-
-constexpr std::uint64_t kMostFileBytes = 64 * kKiB;
-
-template <typename Word>
-Bytes bytes_of(Word word) {
-  return {reinterpret_cast<const char*>(&word), sizeof word};
-}
-
-Bytes sum_of(ByteView bytes) { return bytes_of(XXH3_64bits(bytes.data(), bytes.size())); }
-
-std::set<MarkKey> decode(ByteView bytes) {
-  std::set<MarkKey> keys;
-  for (MarkKey key{}; bytes.size() >= sizeof key; bytes.remove_prefix(sizeof key)) {
-    std::memcpy(&key, bytes.data(), sizeof key);
-    keys.insert(key);
-  }
-  return keys;
-}
-
-Bytes encode(const std::set<MarkKey>& keys) {
-  Bytes encoded;
-  for (const MarkKey key : keys) encoded += bytes_of(key);
-  return encoded;
-}
-
-// A file is runs of keys, each followed by the hash of all that comes before.
-struct Stored {
-  std::set<MarkKey> keys;
-  Bytes sound;
-};
-
-Stored parse(ByteView file) {
-  Stored stored;
-  for (std::size_t at = 0; at < file.size(); at += sizeof(MarkKey)) {
-    if (file.substr(at, sizeof(MarkKey)) != sum_of(file.substr(0, at))) continue;
-    stored.keys.merge(decode(file.substr(0, at).substr(stored.sound.size())));
-    stored.sound = file.substr(0, at + sizeof(MarkKey));
-  }
-  return stored;
-}
 
 // Marks came with checksums, so what 0.1.0 stored has none.
 Result<bool> may_hold_marks(env::Disk& disk, const std::string& shards) {
@@ -69,7 +27,9 @@ Result<bool> may_hold_marks(env::Disk& disk, const std::string& shards) {
 }  // namespace
 
 Result<KeyRing::Bundled> KeyRing::read_bundle(const std::string& tls_dir) {
-  const auto key_from = [](ByteView bytes) { return *decode(sum_of(bytes)).begin(); };
+  const auto key_from = [](ByteView bytes) {
+    return MarkKey{XXH3_64bits(bytes.data(), bytes.size())};
+  };
   Bundled bundled;
   const auto secret = pki::marks_secret(tls_dir);
   if (!secret && secret.error().code != ENOENT) TRY(secret);
@@ -83,66 +43,73 @@ Result<KeyRing::Bundled> KeyRing::read_bundle(const std::string& tls_dir) {
 Status KeyRing::keep_in(env::Disk& disk, const std::string& data_dir, const Bundled& bundled) {
   const std::string shards = data_dir + "/shards";
   const std::string path = shards + "/.mark-keys";
-  const auto file = env::read_file(disk, path, kMostFileBytes);
-  if (!file && file.error().code != ENOENT && !env::is_unreadable_place(file.error())) TRY(file);
-  const Stored stored = parse(file.value_or(""));
-  TRY(add(stored.keys));
-  const bool is_sound = !stored.sound.empty() && stored.sound == *file;
+  const std::string note = path + "-only-secret";  // Empty, so a full disk takes it.
+  KeyFile file(disk, path);
+  KeyFile spare(disk, path + "-spare");
+  const auto loaded = file.load();
+  const bool is_missing = !loaded && loaded.error().code == ENOENT;
+  if (!loaded && !is_missing && !env::is_unreadable_place(loaded.error())) TRY(loaded);
+  const bool is_sound = loaded.value_or(false);
+  const bool has_spare = !is_missing && spare.load().value_or(false);
+  const bool has_note = disk.open(note, env::OpenMode::kExisting).has_value();
   // A key that is forgotten would let marks pass for data, so doubt counts as format 2.
-  const auto is_in_doubt = is_sound ? false : may_hold_marks(disk, shards);
+  const auto is_in_doubt =
+      is_sound || has_spare || (is_missing && has_note) ? false : may_hold_marks(disk, shards);
   TRY(is_in_doubt);
+  if (*is_in_doubt && !loaded && !is_missing) {
+    return fail(
+        "cannot read {}: {}. Without it, lost blocks may pass for data. If it stays unreadable, "
+        "delete it, and start this node while others are in reach",
+        path, loaded.error().message);
+  }
+  TRY(add(file.keys()));
+  TRY(add(spare.keys()));
   if (!bundled.secret || *is_in_doubt) TRY(add(bundled.of_authority));
   if (bundled.secret) TRY(add({*bundled.secret}));
-  disk_ = &disk;
-  path_ = path;
-  stored_ = stored.sound;
   encoded_ = encode(keys_);
-  if (is_sound && stored.keys == keys_) return {};
-  const Status saved = save(keys_);
+  is_saved_ = is_sound && has_spare && file.keys() == keys_ && spare.keys() == keys_;
+  file_.emplace(std::move(file));
+  spare_.emplace(std::move(spare));
+  const Status saved = is_saved_ ? Status{} : save(keys_);
   // A full disk must not keep a node from starting. The next start finds these keys again.
-  return saved || saved.error().code == ENOSPC ? Status{} : saved;
+  if (!saved && saved.error().code != ENOSPC) return saved;
+  if (!saved && is_missing && bundled.secret && keys_.size() == 1) {
+    if (!disk.open(note, env::OpenMode::kCreate)) return {};
+  } else if (has_note) {
+    TRY(disk.remove(note));
+  } else {
+    return {};
+  }
+  return disk.sync_folder(shards);
 }
 
 Status KeyRing::meet(const env::Peer& peer, ByteView theirs) {
-  return peer.is_operator ? Status{} : add(decode(theirs));
+  return peer.is_operator ? Status{} : add(decode_keys(theirs));
 }
 
 Status KeyRing::add(Keys keys) {
   keys.insert(keys_.begin(), keys_.end());
   if (keys == keys_) {
-    if (disk_ != nullptr && stored_.empty())
-      std::ignore = save(keys_);  // It was full at the start.
+    if (file_ && !is_saved_) std::ignore = save(keys_);  // It was full at the start.
     return {};
   }
   if (keys.size() > store::kMostMarkKeys) {
     return fail("marks would have over {} keys", store::kMostMarkKeys);
   }
-  if (disk_ != nullptr) TRY(save(keys));
+  if (file_) TRY(save(keys));
   for (const MarkKey key : keys) on_key_(key);
   keys_ = std::move(keys);
   // Nobody takes keys from a command, so it has no news to tell.
-  if (disk_ != nullptr) encoded_ = encode(keys_);
+  if (file_) encoded_ = encode(keys_);
   return {};
 }
 
 Status KeyRing::save(const Keys& keys) {
-  Bytes content = encode(keys);
-  content += sum_of(content);
-  if (const Status replaced = env::replace_file(*disk_, path_, content); !replaced) {
-    if (replaced.error().code != ENOSPC) return replaced;
-    // The file has a block of the disk, and the rest of that is room for all further keys.
-    const auto file = disk_->open(path_, env::OpenMode::kExisting);
-    if (!file) return replaced;
-    Keys more = keys;
-    const Stored stored = parse(stored_);
-    for (const MarkKey key : stored.keys) more.erase(key);
-    content = stored_ + encode(more);
-    content += sum_of(content);
-    TRY((*file)->write(stored_.size(), ByteView(content).substr(stored_.size())));
-    TRY((*file)->resize(content.size()));
-    TRY((*file)->sync());
-  }
-  stored_ = std::move(content);
+  // The spare comes first, so that it lacks no key. Only one that does not exist needs room.
+  const Status spared = spare_->save(keys);
+  if (!spared && spared.error().code != ENOSPC) return spared;
+  TRY(file_->save(keys));
+  is_saved_ = true;
   return {};
 }
 

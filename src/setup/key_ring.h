@@ -4,11 +4,10 @@
 // outlive a bundle, so a node also stores each key that it has had, and tells whoever it talks to.
 #pragma once
 
-#include <set>
+#include <optional>
 
-#include "env/disk.h"
 #include "os/introducer.h"
-#include "store/mark_keys.h"
+#include "setup/key_file.h"
 
 namespace tidemark::setup {
 
@@ -17,7 +16,7 @@ class KeyRing final : public os::Introducer {
   explicit KeyRing(Callback<store::MarkKey> on_key = store::add_mark_key)
       : on_key_(std::move(on_key)) {}
 
-  using Keys = std::set<store::MarkKey>;
+  using Keys = MarkKeys;
   struct Bundled {
     std::optional<store::MarkKey> secret;
     Keys of_authority;  // Format 2 had these, which follow from ca.crt.
@@ -39,9 +38,9 @@ class KeyRing final : public os::Introducer {
   Callback<store::MarkKey> on_key_;
   Keys keys_;
   Bytes encoded_;
-  env::Disk* disk_ = nullptr;
-  std::string path_;
-  Bytes stored_;  // The sound part of the file.
+  std::optional<KeyFile> file_;
+  std::optional<KeyFile> spare_;  // Stands in for a file that is damaged or unreadable.
+  bool is_saved_ = false;
 };
 
 }  // namespace tidemark::setup

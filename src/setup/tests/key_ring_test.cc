@@ -12,6 +12,8 @@ namespace {
 using store::MarkKey;
 using testing::ElementsAre;
 
+const std::string kFile = "/data/shards/.mark-keys";
+const std::string kSpare = kFile + "-spare";
 const env::Peer kNode{"east-1"};
 constexpr MarkKey kSecret{1};
 constexpr MarkKey kOfAuthority{2};
@@ -67,7 +69,8 @@ TEST_F(KeyRings, DamageToAKeyThatAFullDiskTookCostsNoEarlierOne) {
   ASSERT_TRUE(ring_->meet(kNode, kSeven));
   disk_.faults().capacity = disk_.bytes_used();
   ASSERT_TRUE(ring_->meet(kNode, "8 bytes."));
-  disk_.flip_bit("/data/shards/.mark-keys", 41);
+  disk_.flip_bit(kFile, 41);
+  disk_.flip_bit(kSpare, 41);
   start();
   EXPECT_THAT(known_, ElementsAre(kSecret, kOfAuthority, MarkKey{7}));
 }
@@ -77,7 +80,47 @@ TEST_F(KeyRings, WhatAFullDiskCouldNotStoreIsStoredOnceItHasRoom) {
   start();
   disk_.faults() = {};
   ASSERT_TRUE(ring_->meet(kNode, ""));
-  EXPECT_THAT(disk_.files(), ElementsAre("/data/shards/.mark-keys"));
+  EXPECT_THAT(disk_.files(), ElementsAre(kFile, kFile + "-only-secret", kSpare));
+  start();
+  EXPECT_THAT(disk_.files(), ElementsAre(kFile, kSpare));
+}
+
+TEST_F(KeyRings, DamageToEitherFileCostsNoKeyAndBringsNone) {
+  start();
+  put("/data/shards/s0/checksums/1");
+  ASSERT_TRUE(ring_->meet(kNode, kSeven));
+  for (const std::string& path : {kFile, kSpare, kFile}) {
+    disk_.flip_bit(path, 3);
+    start();
+    EXPECT_THAT(known_, ElementsAre(kSecret, MarkKey{7}));
+  }
+}
+
+TEST_F(KeyRings, FilesThatCannotBeReadAreNotReplaced) {
+  start();
+  put("/data/shards/s0/checksums/1");
+  ASSERT_TRUE(ring_->meet(kNode, kSeven));
+  disk_.faults().read_error_chance = 1;
+  const Status started = KeyRing([](MarkKey) {}).keep_in(disk_, "/data", bundled_);
+  ASSERT_FALSE(started);
+  EXPECT_THAT(started.error().message, testing::HasSubstr("cannot read " + kFile));
+  disk_.faults() = {};
+  start();
+  EXPECT_THAT(known_, ElementsAre(kSecret, MarkKey{7}));
+
+  disk_.faults().read_error_chance = 1;
+  ASSERT_TRUE(disk_.remove(kFile));
+  start();
+}
+
+TEST_F(KeyRings, AFullDiskAtANewNodesFirstStartDoesNotBringTheAuthoritysKey) {
+  disk_.faults().capacity = 0;
+  start();
+  disk_.faults() = {};
+  put("/data/shards/s0/checksums/1");
+  disk_.power_cut();
+  start();
+  EXPECT_THAT(known_, ElementsAre(kSecret));
 }
 
 TEST_F(KeyRings, AFullDiskAtTheFirstStartDoesNotLoseTheAuthoritysKey) {
