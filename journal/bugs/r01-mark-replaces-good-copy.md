@@ -25,8 +25,7 @@ tell that another copy held the very version that it stood for.
 copy is away just then, and covers no other path. Counting `replaced/` as a dispute: a partner that missed a
 small write to an adopted block, or a write just before an upgrade, looks the same, and would raise a false alarm.
 
-**Left.** A mark for a block whose checksum is lost too names nothing, so what it lands on is only kept. A
-comparison from the source, unlike one between partners, does not keep adopted blocks.
+**Left.** A mark for a block whose checksum is lost too names nothing, so what it lands on is [only kept](what-marks-and-comparisons-dropped.md).
 
 **Cost.** The mark's format changed; no release had it. A history of scattered 512-byte writes is up to eight
 times as large. `DigestRequest` has one more field, and a range with differing adopted blocks is hashed twice.

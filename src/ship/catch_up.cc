@@ -30,22 +30,11 @@ void CatchUp::on_digests(proto::Digests theirs) {
 }
 
 void CatchUp::on_differences(compare::Differences found) {
-  if (events_.unvouched_in == nullptr || found.contested.empty()) return owe(found.extents);
-  auto on_listed = [this, extents = std::move(found.extents)](
-                       const Result<std::vector<store::FoundBlock>>& blocks) {
-    if (!blocks) return events_.on_compared(std::unexpected(blocks.error()));
-    if (blocks->empty()) return owe(extents);
-    proto::DigestRequest request;
-    for (const auto& [volume, offset, sum] : *blocks) {
-      proto::DigestRequest::Unvouched& block = *request.add_unvouched();
-      block.set_volume(std::to_underlying(volume));
-      block.set_offset(offset);
-      block.set_sum(std::to_underlying(sum));
-    }
-    line_.ask(std::move(request), [this, extents](const proto::Digests&) { owe(extents); });
-  };
-  events_.unvouched_in->list_unvouched(std::move(found.contested),
-                                       lifetime_.guard(std::move(on_listed)));
+  if (events_.unvouched_in == nullptr) return owe(found.extents);
+  line_.have_rivals_kept(*events_.unvouched_in, std::move(found.contested),
+                         [this, extents = std::move(found.extents)](const Status& kept) {
+                           kept ? owe(extents) : events_.on_compared(kept);
+                         });
 }
 
 void CatchUp::owe(const std::vector<Extent>& extents) {

@@ -3,6 +3,7 @@
 
 #include "compare/comparer.h"
 #include "ship/ship.pb.h"
+#include "store/blocks.h"
 
 namespace tidemark::ship {
 
@@ -31,6 +32,9 @@ class DigestLine {
           });
         };
   }
+  // Has the other copy keep its own version of each of these blocks that no write vouches for, here
+  // or there. Call it before they are sent.
+  void have_rivals_kept(store::Blocks& ours, std::vector<Extent> contested, Callback<Status> done);
   Status on_digests(proto::Digests digests) {
     if (!done_) return fail("the other copy sent checksums that were not asked for");
     std::exchange(done_, {})(std::move(digests));
@@ -40,6 +44,7 @@ class DigestLine {
  private:
   Callback<proto::DigestRequest> send_;
   Callback<proto::Digests> done_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::ship

@@ -203,9 +203,16 @@ void Resume::walk_trees() {
   }
   comparer_->next([this](Result<compare::Differences> found) {
     if (!found) return finish(std::unexpected(found.error()));
-    mark(std::move(found->extents), comparer_->place().transform([](backlog::Place place) {
-      return backlog::Cursor{.volume = place.volume, .offset = place.offset};
-    }));
+    auto on_kept = [this, extents = std::move(found->extents)](const Status& kept) mutable {
+      if (!kept) return finish(std::unexpected(kept.error()));
+      mark(std::move(extents), comparer_->place().transform([](backlog::Place place) {
+        return backlog::Cursor{.volume = place.volume, .offset = place.offset};
+      }));
+    };
+    // Any other copy is known to be older: a seed, or what an earlier epoch left.
+    if (standby_.epoch() != epoch_) return on_kept({});
+    line_.have_rivals_kept(outbox_.store().blocks(), std::move(found->contested),
+                           std::move(on_kept));
   });
 }
 

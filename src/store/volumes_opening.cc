@@ -4,6 +4,7 @@
 #include <set>
 
 #include "store/roll_call.h"
+#include "store/scraps.h"
 #include "store/tree_digests.h"
 #include "store/volumes.h"
 
@@ -300,6 +301,13 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
   TRY(opened);
   volumes->become(*opened, superblock);
   TRY(volumes->recover(*intents));
+  for (const auto& [id, volume] : volumes->table()) {
+    // The superblock keeps them for the next start.
+    if (const Status kept = set_scraps_aside(env.disk, options.folder, *volume); !kept) {
+      env.log.warn("cannot set aside the writes to lost blocks of {}: {}", volume->name(),
+                   kept.error().message);
+    }
+  }
   TRY(RollCall::remove_marks(env.disk, options.folder));
   return volumes;
 }

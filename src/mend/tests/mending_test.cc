@@ -301,6 +301,32 @@ TEST_P(Mending, ACatchUpKeepsAnAdoptedVersionThatNoOtherCopyHas) {
   EXPECT_EQ(disk("west-1").peek(kept)->bytes_used(), kBlockBytes);
 }
 
+TEST_P(Mending, SoDoesAComparisonFromTheSource) {
+  begin({});
+  const Bytes good = read_file("west-0", kVolume, kSpot);
+  for (const char* node : {"west-0", "west-1"}) cluster().machine(node).kill();
+  for (int i = 0; i < 40; ++i) {
+    cluster().traffic().client("east", "s0").write({0, 0, 64 * kKiB}, false);
+    cluster().run_for(100ms);
+  }
+  cluster().machine("east-0").kill();
+  for (const std::string& path : disk("east-0").files()) {
+    if (!path.starts_with(kFolder + "/backlog/")) continue;
+    ASSERT_OK(disk("east-0").remove(path));
+  }
+  for (const char* node : {"east-0", "west-0"}) {
+    ASSERT_OK(disk(node).open(kFolder + "/trust-volume-s0.data", env::OpenMode::kCreate));
+  }
+  rot("west-0", kSpot);
+  const Bytes other = read_file("west-0", kVolume, kSpot);
+  for (const char* node : {"east-0", "west-0"}) cluster().hosts().start(node);
+  ASSERT_OK(cluster().await("the comparison",
+                            [&] { return read_file("west-0", kVolume, kSpot) == good; }));
+  const std::string kept = store::replaced_path(kFolder, "s0.data");
+  ASSERT_NE(disk("west-0").peek(kept), nullptr);
+  EXPECT_EQ(read_file("west-0", kept, kSpot), other);
+}
+
 TEST(MendProtocol, ARowCrossesWithItsGapsAndItsZeroesCostNothing) {
   const Extent range{VolumeId{1}, kBlockBytes, 3 * kBlockBytes + 5};
   const Bytes content = Bytes(kBlockBytes, 'a') + Bytes(kBlockBytes, '\0') +
