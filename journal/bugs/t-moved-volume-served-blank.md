@@ -27,5 +27,8 @@ file that its host's file has moved. A node that waits sends its stored config, 
 **Cost.** A node with a lost file waits, with all its shards, while a source node is away; a standby's also while the link is down. Its
 log names the node and the way out.
 
-**Not asked.** A node that the host's file does not name, as it has no address; and, under P4, a site that was promoted unheard. If only
-those know of the move, the file is made. The moved one is not touched, and what the new one lacks reads as an error until it is mended.
+**Those who cannot be asked (K29).** A node that the host's file lacks has no address, and was taken to know nothing. It now counts as unheard, and the log
+says to put it in that file. `MovedVolume.IsNotMadeAgainWhileItsHostsFileLacksANodeThatMayKnow` shows it.
+
+**A site that was promoted unheard** is not asked, under P4. If only it knows of the move, the node's own site is deposed. The node makes the file, and what that lacks reads
+as an error until it is mended. The moved file is not touched, so no byte is lost or wrong.

@@ -179,16 +179,17 @@ Result<Edition> Search::choose_for_missing_files(const Edition& latest) const {
       fmt::join(stored_->missing, ", "),
       is_moved_by_its_file ? "only this host's file gives it a path: run `tidemark reload`"
                            : fmt::format("it may have been moved in a config that only {} holds: "
-                                         "bring that in reach",
+                                         "bring that in reach, and into this host's file",
                                          fmt::join(unheard, " or ")));
 }
 
-// A reload may have reached just one node of the source, and etcd may have gone back since.
+// A reload may have reached just one node of the source, and etcd may have gone back since. That
+// holds too for a node that cannot be asked, since this host's file lacks it.
 std::vector<std::string> Search::unheard_sources(const config::Config& config) const {
   const std::string source = findings_.record ? findings_.record->epoch().source_site() : "";
   std::vector<std::string> unheard;
   for (const auto& [name, node] : config.nodes) {
-    if (name == seat_.node || heard_.contains(name) || !seat_.config.nodes.contains(name)) continue;
+    if (name == seat_.node || heard_.contains(name)) continue;
     if (source.empty() || node.site == source) unheard.push_back(name);
   }
   return unheard;

@@ -416,6 +416,23 @@ TEST_F(MovedVolume, IsNotMadeAgainOnTheWordOfThoseWhoMissedTheMove) {
   EXPECT_FALSE(is_made_again());
 }
 
+TEST_F(MovedVolume, IsNotMadeAgainWhileItsHostsFileLacksANodeThatMayKnow) {
+  config::Config outdated = first;
+  outdated.nodes.erase("east-1");
+  outdated.shards.erase("s1");
+  hosts.give_own_file("east-0", outdated);
+  cluster.machine("east-1").kill();
+  hosts.start("east-0");
+  cluster.run_for(10s);
+  EXPECT_FALSE(is_made_again());
+  cluster.machine("east-0").kill();
+  hosts.give_own_file("east-0", first);
+  hosts.start_the_dead();
+  ASSERT_OK(await_start("east-0"));
+  cluster.run_for(1s);
+  EXPECT_TRUE(is_made_again());
+}
+
 TEST_F(MovedVolume, WaitsForTheReloadIfOnlyItsHostsFileHasTheMove) {
   cluster.edit(moved);
   hosts.start("east-0");
