@@ -36,6 +36,15 @@ def group() -> Iterator[Deployment]:
         yield deployment
 
 
+def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
+    """A guest takes minutes, and a worker takes tests in a row. So guests go early and apart."""
+    guests = [item for item in items if "guest" in item.fixturenames]
+    step = 2 * len(items) // (3 * len(guests) + 1)
+    items[:] = [item for item in items if item not in guests]
+    for index, item in enumerate(guests):
+        items.insert(index * step, item)
+
+
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
     report = (yield).get_result()
