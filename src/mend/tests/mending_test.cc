@@ -319,7 +319,7 @@ TEST_P(Mending, SoDoesAComparisonFromTheSource) {
   }
   rot("west-0", kSpot);
   const Bytes other = read_file("west-0", kVolume, kSpot);
-  for (const char* node : {"east-0", "west-0"}) cluster().hosts().start(node);
+  cluster().hosts().start_the_dead();
   ASSERT_OK(cluster().await("the comparison",
                             [&] { return read_file("west-0", kVolume, kSpot) == good; }));
   const std::string kept = store::replaced_path(kFolder, "s0.data");

@@ -15,7 +15,7 @@ class RestoreFromCopies : public CopiesRig {
     group.world.network().between_sites().bytes_per_second = 20 * kKiB;
     Bytes content(4 * kMiB, '\0');
     for (char& byte : content) byte = static_cast<char>(group.world.random().next());
-    adopt("archive", "east-0", content.replace(0, kSize, mail).replace(3 * kMiB, kSize, mail));
+    adopt("archive", "east-0", content.replace(0, kSize, mail));
   }
   void replace_the_owner() {
     empty_the_disk_of("east-0");
@@ -92,6 +92,7 @@ TEST_F(RestoreFromCopies, TheLocalCopyGivesAVolumeWhoseFirstCopyHasNotCrossed) {
   adopt_an_archive();
   ASSERT_OK(group.reload());
   run_for(3s);
+  group.open("east", "archive").value()->write(3 * kMiB, mail, true, [](const Status&) {});
   ASSERT_OK(write("east", "archive", later));
   replace_the_owner();
   ASSERT_OK(restore());
