@@ -15,12 +15,15 @@ it writes below it. While a read error may be the cause, the page is in doubt: n
 That ends after a minute of failures, and never while the file fails everywhere. A leaf that is all noise is now worked out too:
 its noise used to pass for adopted checksums.
 
-**Not chosen.** Waiting without end: one sector that stays bad would stop all of the shard's writes. Working an inner page out from
-those below: each has two slots, and only reading all of their data tells which is current.
+**Not chosen.** Waiting without end: one sector that stays bad would stop all of the shard's writes.
 
-**Cost.** The applier waits for leaves that it used to only prefetch. An inner page that stays unreadable holds checkpoints for a minute,
+**Inner pages.** The first fix did not work them out, on the wrong guess that all the data below would have to be read to tell which slot of each child is current.
+One block on which the two slots differ is enough, so `PageGuess` reads a few pages for each child. The entry above confirms the result.
+
+**Cost.** The applier waits for leaves that it used to only prefetch. A page that stays unreadable and cannot be worked out holds checkpoints for a minute,
 and writes too if the journal fills meanwhile.
 
-**What is left.** An inner page with more than one wrong bit, or unreadable for over a minute, is still lost if memory lacks it.
+**What is left.** A page is still lost if a page below it is damaged too, or if the data cannot tell its children's versions apart:
+all blocks on which they differ have been overwritten since, or they differ only in what the scrub has adopted.
 
 **Tests.** `checksum_pages_test.cc`, for each of the four levels. All but the two that bound the wait failed without the fix.

@@ -7,7 +7,8 @@ SumTable::SumTable(const env::Clock& clock, std::shared_ptr<env::File> file,
     : file_(std::move(file)),
       hooks_(std::move(hooks)),
       tree_(file_, std::move(cache),
-            {clock, std::bind_front(&SumTable::guess_leaf, this), hooks_.on_healed}),
+            {clock, std::bind_front(&SumTable::guess_leaf, this),
+             std::bind_front(&SumTable::unchanged_sum, this), hooks_.on_healed}),
       root_(root) {}
 
 SumTable::View SumTable::view(std::uint64_t first, std::uint64_t end, std::size_t max_runs) {
@@ -131,6 +132,12 @@ Result<std::vector<SumPage>> SumTable::guess_leaf(std::uint64_t first, const Sum
     }
   }
   return guesses;
+}
+
+std::optional<BlockSum> SumTable::unchanged_sum(std::uint64_t block) {
+  Bytes content(kBlockBytes, '\0');
+  if (!view(block, block + 1).changes.empty() || !hooks_.read_blocks(block, content)) return {};
+  return block_sum(content);
 }
 
 bool SumTable::freeze() {

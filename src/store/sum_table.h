@@ -54,6 +54,7 @@ class SumTable {
   // None if `root` is outdated, and later checkpoints may have reused its slots.
   Result<std::optional<SumTree::Leaf>> leaf_of(Sum root, std::uint64_t block, SumTree::Wait wait);
   Result<std::vector<SumPage>> guess_leaf(std::uint64_t first, const SumPage& found);
+  std::optional<BlockSum> unchanged_sum(std::uint64_t block);
 
   std::shared_ptr<env::File> file_;
   Hooks hooks_;

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/rules.h"
+#include "store/page_guess.h"
 
 namespace tidemark::store {
 namespace {
@@ -96,6 +97,12 @@ void SumTree::start_loading(const Node& node) const {
   if (!cache_->find(node.entry)) file_->prefetch({node.offset(node.entry.slot()), sizeof(SumPage)});
 }
 
+Result<SumTree::Slot> SumTree::read_slot(const Node& node, bool slot) const {
+  SumPage page;
+  TRY(file_->read(node.offset(slot), bytes_of(page)));
+  return Slot{page, entry_for(page, slot)};
+}
+
 Result<std::optional<SumTree::Leaf>> SumTree::leaf_of(Sum root, std::uint64_t block,
                                                       Wait wait) const {
   bool is_damaged = false;
@@ -185,8 +192,8 @@ Result<SumTree::Page> SumTree::restore(const Node& node) {
     return nullptr;
   } else if (!read || !correct_one_bit(*page, node.entry)) {
     if (!read) page->fill({});
-    const auto guesses =
-        node.level == 1 ? healing_.guess(node.first, *page) : std::vector<SumPage>();
+    const auto guesses = node.level == 1 ? healing_.guess(node.first, *page)
+                                         : PageGuess(*this, healing_).guess(node, *page);
     for (const SumPage& guess : guesses.value_or(std::vector<SumPage>())) {
       if (is_named_by(guess, node.entry)) *page = guess;
     }

@@ -87,7 +87,13 @@ class SumTree {
     const env::Clock& clock;
     // What a damaged leaf may have been, by the blocks that begin at `first`.
     std::function<Result<std::vector<SumPage>>(std::uint64_t first, const SumPage& found)> guess;
+    // Of a block's content. None if it is unreadable, or has changed since the tree was written.
+    std::function<std::optional<BlockSum>(std::uint64_t block)> unchanged_sum;
     std::function<void()> on_healed;
+  };
+  struct Slot {
+    SumPage page;
+    Sum entry;  // That would name it.
   };
 
   SumTree(std::shared_ptr<env::File> file, std::shared_ptr<SumPageCache> cache, Healing healing)
@@ -110,6 +116,7 @@ class SumTree {
   // The page that a node names. Null if it is damaged, or its slot has been used again.
   Result<std::shared_ptr<const SumPage>> load(const Node& node, Wait wait = Wait::kYes) const;
   void start_loading(const Node& node) const;
+  Result<Slot> read_slot(const Node& node, bool slot) const;  // Whatever it holds.
 
  private:
   using Page = std::shared_ptr<const SumPage>;

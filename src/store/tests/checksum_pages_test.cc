@@ -89,6 +89,9 @@ TEST_P(ChecksumPage, AFileThatFailsEverywhereIsNeverGivenUp) {
 }
 
 TEST_P(ChecksumPage, OneThatStaysUnreadableDoesNotHoldTheJournalForGood) {
+  // So that it cannot be worked out.
+  GetParam() == 3 ? disk.spoil_sector("/shard/volumes/data", 0)
+                  : disk.spoil_sector(kSums, page_offset() + 2 * kBlockBytes);
   make_unreadable();
   restart();
   write_below_it();
@@ -136,6 +139,40 @@ TEST_P(ChecksumLeaf, ItIsNotGivenUpWhileItsBlocksCannotBeRead) {
   expect_all_after_a_restart();
 }
 
+using InnerPage = ChecksumPage;
+
+TEST_P(InnerPage, OneThatStaysUnreadableIsWorkedOut) {
+  make_unreadable();
+  restart();
+  write_below_it();
+  world.run_for(70s);
+  EXPECT_FALSE(would_ship_marks());
+  disk.faults() = {};
+  expect_all_after_a_restart();
+}
+
+TEST_P(InnerPage, SoIsNoiseAfterEachOfManyCheckpoints) {
+  Bytes content(8 * kMiB, '\0');
+  content.replace(0, mail_.size(), mail_).replace(5 * kMiB, kBlockBytes, other_);
+  fake::Random random(GetParam());
+  for (std::uint64_t round = 0; round < 12; ++round) {
+    disk.spoil_sector(kSums, page_offset() + round % 2 * kBlockBytes);
+    restart();
+    ASSERT_TRUE(read_image({kData, 0, content.size()}) == content) << round;
+    ASSERT_EQ(store->blocks().counts().mended, 1) << round;
+    const std::uint64_t offset = random.below(content.size() / kBlockBytes) * kBlockBytes;
+    content.replace(offset, kBlockBytes, pattern(3 + round, kBlockBytes));
+    write(kData, offset, content.substr(offset, kBlockBytes));
+    if (round % 4 == 1) {
+      content.replace(5 * kMiB, kBlockBytes, kBlockBytes, '\0');
+      write(kData, 5 * kMiB, Bytes(kBlockBytes, '\0'));
+    }
+    drain();
+    machine.kill();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(EachLevel, InnerPage, testing::Values(0, 1, 2));
 INSTANTIATE_TEST_SUITE_P(First, ChecksumLeaf, testing::Values(3));
 
 }  // namespace
