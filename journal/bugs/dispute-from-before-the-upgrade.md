@@ -5,8 +5,13 @@
 **How it showed.** 0.2.0 listed `copies-disputed` for a wrong block of the standby. After the upgrade the files were deleted, as the runbook says.
 Both sites' status was clean, and after a switchover the block read wrong.
 
-**Cause.** By reading: only the ranges in `Compared.unsettled` are settled, and 0.2.0 stored none.
+**Cause.** Only the ranges in `Compared.unsettled` are settled, and 0.2.0 stored none. A damaged `compared` lost them too.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** The file is now version 2 (`mend/compared.cc`). For any other, the ranges are read from the names and sizes of the disputed files. Once those are settled the
+comparison starts again, which finds the disputes whose files were deleted under 0.2.0, where that settled nothing.
 
-**Test.** `test_a_dispute_from_before_the_upgrade_is_settled`, expected to fail.
+**Rejected.** Comparing again at once: it would write the files anew that the operator has just deleted. Only reading the names: it misses the deleted ones.
+
+**Cost.** One more comparison of checksum trees for each shard that came from 0.1.0 or adopted a volume. A dispute that was thought closed may be listed again.
+
+**Tests.** `test_old_disputes.py`.

@@ -2,19 +2,15 @@
 
 #include <algorithm>
 
-#include "env/whole_file.h"
 #include "history/protocol.h"
-#include "mirror/checked_file.h"
+#include "mend/compared.h"
 #include "ship/layout.h"
 #include "ship/original.h"
 #include "store/blocks.h"
-#include "store/roll_call.h"
 
 namespace tidemark::mend {
 namespace {
 
-constexpr std::uint32_t kFormat = 1;
-constexpr const char* kFile = "/compared";
 constexpr Nanos kPause = 50ms;  // After each range.
 // Of blocks that have no checksum yet. The scrub is soon ahead, and the trees then spare all reads.
 constexpr std::uint64_t kMostWalkedBytes = kMiB;
@@ -25,44 +21,6 @@ constexpr Nanos kCountInterval = 5s;
 // It waits at this many, until the operator has dealt with them.
 constexpr std::size_t kMostDisputedFiles = 256;
 constexpr int kMostUnsettled = 4096;
-
-Status save(env::Disk& disk, const std::string& folder, proto::Compared compared) {
-  compared.set_format(kFormat);
-  return env::replace_file(disk, folder + kFile,
-                           mirror::with_checksum(compared.SerializeAsString()));
-}
-
-// A file that cannot be read starts the comparison again.
-proto::Compared load(env::Disk& disk, const std::string& folder) {
-  proto::Compared compared;
-  const auto file = mirror::read_file(disk, folder + kFile, kMiB);
-  if (!file && file.error().code == ENOENT) {
-    compared.set_is_done(true);
-    return compared;
-  }
-  const auto content = file ? mirror::without_checksum(*file) : std::nullopt;
-  if (!content || !compared.ParseFromString(Bytes(*content)) || compared.format() != kFormat) {
-    compared.Clear();
-    compared.set_follows_a_trust(true);
-  }
-  return compared;
-}
-
-proto::Compared load_or_begin(env::Disk& disk, const std::string& folder, bool has_unknown_blocks) {
-  proto::Compared compared = load(disk, folder);
-  const std::string note = folder + "/" + store::kWasTrusted;
-  const auto noted = disk.open(note, env::OpenMode::kExisting);
-  const bool was_trusted = noted || noted.error().code != ENOENT;
-  if (!was_trusted && !(compared.is_done() && has_unknown_blocks)) return compared;
-  compared.set_follows_a_trust(was_trusted ||
-                               (compared.follows_a_trust() && !compared.unsettled().empty()));
-  compared.clear_is_done();
-  compared.clear_volume();
-  compared.clear_offset();
-  if (save(disk, folder, compared))
-    std::ignore = disk.remove(note);  // Or else its first step saves.
-  return compared;
-}
 
 // The volume that `from` lies in, or else the next by id.
 const ship::proto::Volume* volume_at(const ship::proto::Layout& layout,
@@ -86,8 +44,9 @@ FirstComparison::FirstComparison(const Copy& copy, Peers& peers)
       count_timer_(copy.env.loop.timer([this] { count_disputed(); })),
       worker_(copy.env.loop.worker("compare", env::Priority::kLeisurely)) {
   worker_->compute([&disk = copy.env.disk, folder = copy.folder,
+                    volumes = copy.config.shards.at(copy.shard).volumes,
                     has_unknown = copy.store.blocks().counts().unknown_bytes >
-                                  0] { return load_or_begin(disk, folder, has_unknown); },
+                                  0] { return load_or_begin(disk, folder, volumes, has_unknown); },
                    [this](proto::Compared compared) {
                      compared_ = std::move(compared);
                      if (!compared_.is_done()) try_later();
@@ -121,6 +80,7 @@ void FirstComparison::settle() {
   if (compared_.unsettled().empty() || disputed_files_ > 0) return;
   settlement_.emplace(copy_, peers_, history::extent_of(compared_.unsettled(0)), [this] {
     compared_.mutable_unsettled()->DeleteSubrange(0, 1);
+    if (compared_.unsettled().empty()) compared_.clear_awaits_settlement();
     // If this fails, the next start settles the range again.
     worker_->run([&disk = copy_.env.disk, folder = copy_.folder,
                   compared = compared_] { std::ignore = save(disk, folder, compared); },
@@ -138,7 +98,7 @@ void FirstComparison::try_later() {
 void FirstComparison::begin_step() {
   step_lifetime_.renew();
   const Standing standing = copy_.standing();
-  if (standing.serving == nullptr || !copy_.config.replicate ||
+  if (standing.serving == nullptr || !copy_.config.replicate || compared_.awaits_settlement() ||
       disputed_files_ >= kMostDisputedFiles || compared_.unsettled_size() >= kMostUnsettled) {
     return try_later();
   }

@@ -1,0 +1,18 @@
+// The file "compared" in a shard's folder: what mend/first_comparison.h has done, and what it still
+// owes. The calls block.
+#pragma once
+
+#include "config/config.h"
+#include "env/disk.h"
+#include "mend/mend.pb.h"
+
+namespace tidemark::mend {
+
+Status save(env::Disk& disk, const std::string& folder, proto::Compared compared);
+// Begins again if the store has blocks without checksums, if a file was trusted, or if what is
+// stored cannot tell where copies may still differ.
+proto::Compared load_or_begin(env::Disk& disk, const std::string& folder,
+                              const std::vector<config::Volume>& volumes, bool has_unknown_blocks);
+proto::Compared from_the_start(proto::Compared compared);
+
+}  // namespace tidemark::mend
