@@ -5,9 +5,11 @@
 **How it showed.** After 3.9 MiB to each of 42 shards with the link down, 11 were still mirrored. One lost host then stopped the whole image. With 7
 shards a host and the same bytes, all stayed mirrored. `status` did report the exposure.
 
-**Cause.** By reading: `Keeper::extend` moves a tail to disk only in pieces of 4 MiB, and all tails share 96 MiB of memory. From 25 tails on, the
+**Cause.** `Keeper::extend` moved a tail to disk only in pieces of 4 MiB, and all tails share 96 MiB of memory. From 25 tails on, the
 memory can be full while none is large enough to move.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** With more than six tails, a piece is half the ample memory divided by their number. What they all keep then stays under 72 MiB.
 
-**Test.** `test_a_host_with_many_shards_stays_mirrored`, expected to fail.
+**Cost.** Smaller files in a backlog: about 0.9 MiB with 14 shards on a host.
+
+**Test.** `Keeper.HoldsManyTailsOfJustUnderFourMebibytes`.

@@ -23,6 +23,7 @@ constexpr const char* kMemoryIsFull = "its memory for tails is full";
 constexpr std::uint64_t kAmpleMemoryBytes = kMaxMemoryBytes / 2;  // Past it, runs go to files.
 constexpr std::uint64_t kMostFencedMemoryBytes = kMaxMemoryBytes / 4 * 3;  // Past it, trails go.
 constexpr std::uint64_t kPiecesPerAmpleMemory = 12;
+constexpr std::uint64_t kMostFenceMarginBytes = 16 * kMiB;
 constexpr std::uint64_t kPartBytes = 256 * kKiB;
 constexpr Nanos kSweepInterval = 1s;
 constexpr Nanos kLoadInterval = 100ms;
@@ -54,9 +55,10 @@ bool is_on_trail(std::uint64_t id, const Custody& key) {
 
 }  // namespace
 
-Keeper::Keeper(env::Env env, std::string folder, std::set<std::string> site_nodes,
+Keeper::Keeper(env::Env env, std::string node, std::string folder, std::set<std::string> site_nodes,
                std::uint64_t journal_bytes, Events events)
     : env_(env),
+      node_(std::move(node)),
       folder_(std::move(folder)),
       site_nodes_(std::move(site_nodes)),
       journal_bytes_(journal_bytes),
@@ -71,6 +73,7 @@ Keeper::Keeper(env::Env env, std::string folder, std::set<std::string> site_node
                          });
       })),
       worker_(env.loop.worker("tails", env::Priority::kBackground)),
+      room_(env, *worker_, folder_ + "-probe", [this] { return bytes_to_fence(); }),
       callers_(env.network, kKeeperService,
                {[this](const env::Peer& peer) {
                   return !peer.is_operator && site_nodes_.contains(peer.name);
@@ -188,6 +191,7 @@ Status Keeper::serve(wire::CallerId caller, proto::ToKeeper request, Bytes body)
       return {};
     }
     if (pulse_.is_starved()) return fail("{}", kStarved);
+    room_.watch();
     const std::uint64_t id = request.open().id();
     if (!request.has_open() || tails_.contains(id)) return fail("a message came out of turn");
     tails_[id] = {std::make_unique<LongTail>(env_.disk, *worker_, place_of(id),
@@ -222,6 +226,8 @@ void Keeper::on_pulse() {
 
 Status Keeper::extend(Kept& kept, proto::ToKeeper request, Bytes body) {
   proto::FromKeeper ack;
+  // No key names the tail that a node keeps for its own shard, so nobody fences that.
+  if (callers_.peer(*kept.writer).name != node_) ack.set_complaint(room_.problem());
   if (pulse_.is_starved()) ack.set_complaint(kStarved);
   const Status on_disk = kept.tail->disk_problem();
   if (!on_disk) ack.set_complaint(on_disk.error().message);
@@ -238,7 +244,9 @@ Status Keeper::extend(Kept& kept, proto::ToKeeper request, Bytes body) {
     TRY(kept.tail->append(std::move(*request.mutable_run())));
     const std::uint64_t ample = std::min(journal_bytes_ / 4 * 3, kAmpleMemoryBytes);
     if (memory_bytes > ample && on_disk && memory_bytes <= kSheddingMemoryBytes) {
-      kept.tail->put_away(ample / kPiecesPerAmpleMemory);
+      // Each tail may keep just less than a piece, and all those must fit too.
+      kept.tail->put_away(ample /
+                          std::max<std::uint64_t>(kPiecesPerAmpleMemory, 2 * tails_.size()));
     }
   }
   ack.set_received(std::to_underlying(kept.tail->newest().received()));
@@ -344,6 +352,15 @@ void Keeper::sweep_unusable() {
     }
   };
   env_.etcd.get_prefix(kKeyPrefix, lifetime_.guard(remove_unnamed));
+}
+
+// With some room for what comes before the next look.
+std::uint64_t Keeper::bytes_to_fence() const {
+  std::uint64_t bytes = std::min(journal_bytes_ / 8, kMostFenceMarginBytes);
+  for (const auto& [id, kept] : tails_) {
+    if (kept.place != Kept::kSaved) bytes += kept.tail->memory_bytes();
+  }
+  return bytes;
 }
 
 // The disk's answer is in time for the next sweep.

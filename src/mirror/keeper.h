@@ -16,6 +16,7 @@
 #include <set>
 
 #include "mirror/custody.h"
+#include "mirror/fence_room.h"
 #include "mirror/long_tail.h"
 #include "mirror/pulse.h"
 #include "wire/callers.h"
@@ -31,7 +32,7 @@ class Keeper {
 
   // Loads the fenced tails in `folder`, which blocks. A journal's size sets the scale of its
   // bounds.
-  Keeper(env::Env env, std::string folder, std::set<std::string> site_nodes,
+  Keeper(env::Env env, std::string node, std::string folder, std::set<std::string> site_nodes,
          std::uint64_t journal_bytes, Events events);
 
   void set_site_nodes(std::set<std::string> nodes) { site_nodes_ = std::move(nodes); }
@@ -71,12 +72,14 @@ class Keeper {
   void part_from(wire::CallerId caller);
   void sweep();
   void sweep_unusable();
+  std::uint64_t bytes_to_fence() const;
   bool has_room_for(LongTail& tail) const;
   void drop(std::uint64_t id);
   std::string pieces_folder() const { return folder_ + "-pieces"; }
   LongTail::Place place_of(std::uint64_t id) const;
 
   env::Env env_;
+  std::string node_;
   std::string folder_;
   std::set<std::string> site_nodes_;
   std::uint64_t journal_bytes_;
@@ -93,6 +96,7 @@ class Keeper {
   std::unique_ptr<env::Timer> sweep_timer_;
   std::unique_ptr<env::Timer> load_timer_;
   std::unique_ptr<env::Worker> worker_;
+  FenceRoom room_;
   wire::Callers<proto::ToKeeper> callers_;
   Lifetime lifetime_;
 };

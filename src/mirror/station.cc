@@ -16,7 +16,7 @@ Station::Station(env::Env env, cut::Cuts& cuts, std::string node, const std::str
       node_(std::move(node)),
       group_(std::move(group)),
       on_move_(std::move(on_move)),
-      keeper_(env, data_dir + "/tails", group_.site_nodes, group_.journal_bytes,
+      keeper_(env, node_, data_dir + "/tails", group_.site_nodes, group_.journal_bytes,
               {[this] { on_change(); },
                [this](const std::string& shard, const Custody& key) { note_key(shard, key); }}),
       leader_(env, kWardenService, kChannel,

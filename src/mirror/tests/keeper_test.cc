@@ -57,7 +57,7 @@ TEST(Keeper, CallsNoSavedTailLostThoughItStartedShortOfDescriptors) {
   ASSERT_OK(write_file(spare.disk(), tail_file(named.id()), *saved));
 
   spare.disk().faults().descriptor_shortage_chance = 1;
-  const Keeper keeper(spare.env(), "/data/tails", {host(site.leader())}, kMiB,
+  const Keeper keeper(spare.env(), "spare", "/data/tails", {host(site.leader())}, kMiB,
                       {[] {}, [](const std::string&, const Custody&) {}});
   auto fence = [&] {
     proto::ToKeeper request;
