@@ -2,6 +2,8 @@
 
 import os
 
+import pytest
+
 from deployment import Deployment
 from harness import wait_until
 
@@ -43,3 +45,26 @@ def test_a_trusted_volume_reads_the_same_after_a_move_and_a_failover(group: Depl
     group.kill("east")
     group.tidemark("promote", site="west", yes=True)
     assert group.connect("west", VOLUME).pread(SIZE, 0) == trusted
+
+
+@pytest.mark.parametrize("node", ["east-1", "west-0"])
+def test_a_trusted_file_of_a_copy_that_does_not_serve_is_compared(group: Deployment,
+                                                                  node: str) -> None:
+    group.init(log_size=SIZE, data_size=SIZE, journal_size="1MiB")
+    group.start()
+    group.connect("east", "db000.data").pwrite(mail := os.urandom(SIZE), 0)
+    folder = group.scratch / f"data/{node}/shards/shard-0"
+    for _ in range(4):  # So that no journal has that write any more.
+        group.connect("east", "db000.log").pwrite(os.urandom(SIZE), 0)
+        group.wait_until_replicated()
+    wait_until(lambda: (folder / "volumes/db000.data").read_bytes() == mail, "the copy to have it")
+    wait_until(lambda: group.status("east")["shards"]["shard-0"]["can_hand_over"], "a current copy")
+    group.processes[node].terminate()
+    group.processes[node].wait()
+    (group.scratch / "other.raw").write_bytes(b"junk" + mail[4:])
+    (group.scratch / "other.raw").replace(folder / "volumes/db000.data")
+    (folder / "trust-volume-db000.data").touch()
+    group.start_node(node)
+    disputed = group.scratch / "data/east-0/shards/shard-0/disputed"
+    wait_until(lambda: list(disputed.glob(f"db000.data.0.{node}.*"))
+               or (folder / "volumes/db000.data").read_bytes() == mail, "a dispute, or a repair")

@@ -12,6 +12,7 @@ comparison has ended and its disputes are [settled](settled-dispute-leaves-copie
 
 **Cost.** After `trust-volume`, a host that dies is not handed over until then. The comparison needs every copy in reach.
 
-**What is left.** `trust-volume` on a copy that does not serve starts no comparison until it does. The runbook gives the steps for those.
+**On a copy that does not serve (N71),** `trust-volume` started no comparison until it did, so a move or a switchover served its content after a clean status.
+Such a copy now asks the source to compare anew, which stores that before it answers. If the source is away, the operator's word stands: nothing else has the data.
 
 **Test.** `test_trusted_volumes.py`.

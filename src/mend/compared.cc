@@ -14,6 +14,8 @@ namespace {
 constexpr std::uint32_t kFormat = 2;  // Version 1 did not list the ranges that differed.
 constexpr const char* kFile = "/compared";
 
+std::string note_in(const std::string& folder) { return folder + "/" + store::kWasTrusted; }
+
 proto::Compared load(env::Disk& disk, const std::string& folder) {
   proto::Compared compared;
   const auto file = mirror::read_file(disk, folder + kFile, kMiB);
@@ -48,7 +50,7 @@ Status save(env::Disk& disk, const std::string& folder, proto::Compared compared
 proto::Compared load_or_begin(env::Disk& disk, const std::string& folder,
                               const std::vector<config::Volume>& volumes, bool has_unknown_blocks) {
   proto::Compared compared = load(disk, folder);
-  const std::string note = folder + "/" + store::kWasTrusted;
+  const std::string note = note_in(folder);
   const auto noted = disk.open(note, env::OpenMode::kExisting);
   const bool was_trusted = noted || noted.error().code != ENOENT;
   if (compared.format() != kFormat) {
@@ -62,17 +64,16 @@ proto::Compared load_or_begin(env::Disk& disk, const std::string& folder,
     compared.set_follows_a_trust(true);
     compared.clear_source_knows();
   }
-  compared = from_the_start(std::move(compared));
+  compared.clear_is_done();
+  compared.clear_volume();
+  compared.clear_offset();
   // Or else its first step saves.
   if (save(disk, folder, compared)) std::ignore = disk.remove(note);
   return compared;
 }
 
-proto::Compared from_the_start(proto::Compared compared) {
-  compared.clear_is_done();
-  compared.clear_volume();
-  compared.clear_offset();
-  return compared;
+Status note_trust(env::Disk& disk, const std::string& folder) {
+  return env::replace_file(disk, note_in(folder), "");
 }
 
 }  // namespace tidemark::mend

@@ -13,6 +13,6 @@ Status save(env::Disk& disk, const std::string& folder, proto::Compared compared
 // stored cannot tell where copies may still differ.
 proto::Compared load_or_begin(env::Disk& disk, const std::string& folder,
                               const std::vector<config::Volume>& volumes, bool has_unknown_blocks);
-proto::Compared from_the_start(proto::Compared compared);
+Status note_trust(env::Disk& disk, const std::string& folder);  // For the next load_or_begin().
 
 }  // namespace tidemark::mend

@@ -18,8 +18,9 @@ std::unexpected<Error> behind() { return fail("the copy is not in step with the 
 
 }  // namespace
 
-Donor::Donor(const Copy& copy)
+Donor::Donor(const Copy& copy, Callback<Callback<Status>> compare_anew)
     : copy_(copy),
+      compare_anew_(std::move(compare_anew)),
       fetch_timer_(copy.env.loop.timer([this] { serve_fetches(); })),
       callers_(copy.env.network, service_of(copy.shard),
                {[this](const env::Peer& peer) { return may_call(peer); },
@@ -68,6 +69,13 @@ void Donor::on_request(wire::CallerId caller, const proto::Request& request) {
   if (request.has_question())
     return give_digests(range.volume, request.question(), std::move(answer));
   if (request.has_resend()) return resend(range, request.resend(), std::move(answer));
+  if (request.has_compare_anew()) {
+    if (copy_.standing().serving == nullptr) return answer(fail("it does not serve the shard"));
+    return compare_anew_([answer = std::move(answer)](const Status& owed) mutable {
+      if (!owed) return answer(std::unexpected(owed.error()));
+      answer(std::pair<proto::Reply, Bytes>());
+    });
+  }
   fetches_.push_back({range, request.fetch(), std::move(answer),
                       copy_.env.clock.steady() + kLongestWaitForTheStream});
   serve_fetches();

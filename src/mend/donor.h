@@ -11,7 +11,8 @@ namespace tidemark::mend {
 
 class Donor {
  public:
-  explicit Donor(const Copy& copy);
+  // `compare_anew` calls back once that is durably owed.
+  Donor(const Copy& copy, Callback<Callback<Status>> compare_anew);
 
  private:
   using Answer = Callback<Result<std::pair<proto::Reply, Bytes>>>;
@@ -32,6 +33,7 @@ class Donor {
   void resend(const Extent& range, const proto::Resend& order, Answer answer);
 
   const Copy& copy_;
+  Callback<Callback<Status>> compare_anew_;
   std::size_t open_ = 0;
   std::list<compare::Answerer> answerers_;
   std::list<Fetch> fetches_;  // Until the stream has brought what they ask for.

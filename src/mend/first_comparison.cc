@@ -43,15 +43,62 @@ FirstComparison::FirstComparison(const Copy& copy, Peers& peers)
       timer_(copy.env.loop.timer([this] { begin_step(); })),
       count_timer_(copy.env.loop.timer([this] { count_disputed(); })),
       worker_(copy.env.loop.worker("compare", env::Priority::kLeisurely)) {
-  worker_->compute([&disk = copy.env.disk, folder = copy.folder,
-                    volumes = copy.config.shards.at(copy.shard).volumes,
-                    has_unknown = copy.store.blocks().counts().unknown_bytes >
-                                  0] { return load_or_begin(disk, folder, volumes, has_unknown); },
-                   [this](proto::Compared compared) {
-                     compared_ = std::move(compared);
-                     if (!compared_.is_done()) try_later();
-                   });
+  load();
   count_disputed();
+}
+
+void FirstComparison::load() {
+  ++loads_;
+  step_lifetime_.renew();
+  dissent_.reset();
+  settlement_.reset();
+  const bool has_unknown = copy_.store.blocks().counts().unknown_bytes > 0;
+  worker_->compute([&disk = copy_.env.disk, folder = copy_.folder,
+                    volumes = copy_.config.shards.at(copy_.shard).volumes,
+                    has_unknown] { return load_or_begin(disk, folder, volumes, has_unknown); },
+                   [this](proto::Compared compared) {
+                     --loads_;
+                     compared_ = std::move(compared);
+                     if (compared_.is_done()) return;
+                     try_later();
+                     tell_the_source();
+                   });
+}
+
+void FirstComparison::begin_anew(Callback<Status> done) {
+  worker_->compute(
+      [&disk = copy_.env.disk, folder = copy_.folder] { return note_trust(disk, folder); },
+      [this, done = std::move(done)](const Status& noted) mutable {
+        if (noted) load();
+        done(noted);
+      });
+}
+
+void FirstComparison::tell_the_source() {
+  const auto& volumes = copy_.config.shards.at(copy_.shard).volumes;
+  if (!compared_.follows_a_trust() || compared_.source_knows() || telling_ || volumes.empty() ||
+      !copy_.config.replicate || copy_.standing().serving != nullptr) {
+    return;
+  }
+  proto::Request request;
+  request.set_compare_anew(true);
+  telling_.emplace(
+      copy_.env.loop, peers_, Extent{volume_id(volumes.front().name), 0, 1}, std::move(request),
+      [](const Line::Answer&, Callback<bool> then) { then(true); },
+      [this](bool has_answered) {
+        if (has_answered && loads_ == 0) {
+          compared_.set_source_knows(true);
+          save_soon();
+        }
+        telling_.reset();
+      });
+}
+
+// If this fails, the next start repeats the step.
+void FirstComparison::save_soon() {
+  worker_->run([&disk = copy_.env.disk, folder = copy_.folder,
+                compared = compared_] { std::ignore = save(disk, folder, compared); },
+               {});
 }
 
 std::size_t FirstComparison::disputed_files() const {
@@ -77,14 +124,11 @@ void FirstComparison::count_disputed() {
 // Deleting the files is the operator's word that the export has the right versions.
 void FirstComparison::settle() {
   settlement_.reset();
-  if (compared_.unsettled().empty() || disputed_files_ > 0) return;
+  if (compared_.unsettled().empty() || disputed_files_ > 0 || loads_ > 0) return;
   settlement_.emplace(copy_, peers_, history::extent_of(compared_.unsettled(0)), [this] {
     compared_.mutable_unsettled()->DeleteSubrange(0, 1);
     if (compared_.unsettled().empty()) compared_.clear_awaits_settlement();
-    // If this fails, the next start settles the range again.
-    worker_->run([&disk = copy_.env.disk, folder = copy_.folder,
-                  compared = compared_] { std::ignore = save(disk, folder, compared); },
-                 {});
+    save_soon();
     settle();
   });
 }
@@ -98,8 +142,10 @@ void FirstComparison::try_later() {
 void FirstComparison::begin_step() {
   step_lifetime_.renew();
   const Standing standing = copy_.standing();
-  if (standing.serving == nullptr || !copy_.config.replicate || compared_.awaits_settlement() ||
-      disputed_files_ >= kMostDisputedFiles || compared_.unsettled_size() >= kMostUnsettled) {
+  tell_the_source();
+  if (standing.serving == nullptr || loads_ > 0 || !copy_.config.replicate ||
+      compared_.awaits_settlement() || disputed_files_ >= kMostDisputedFiles ||
+      compared_.unsettled_size() >= kMostUnsettled) {
     return try_later();
   }
   step_ = {.since = copy_.store.head(), .epoch = standing.epoch};

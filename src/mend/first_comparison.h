@@ -1,7 +1,8 @@
 // A checksum that was taken of what a file held vouches for nothing earlier. So a source whose
 // store began with such blocks compares its volumes once with the standby's copies, in the
 // background. Where they differ it changes nothing, and sets each version aside. Once the operator
-// has deleted those, every copy gets the version that is served. Loop thread only.
+// has deleted those, every copy gets the version that is served. Any other copy that has taken a
+// file on trust has the source do that. Loop thread only.
 #pragma once
 
 #include "history/disputed.h"
@@ -17,6 +18,8 @@ class FirstComparison {
   // Also counts what a repair has set aside. A few seconds old, and not zero while copies differ.
   std::size_t disputed_files() const;
   std::string doubt_of_local_copy() const;
+  void begin_anew(
+      Callback<Status> done);  // As after a trust here. `done` runs once that is durable.
 
  private:
   struct Step {
@@ -29,6 +32,9 @@ class FirstComparison {
     std::vector<history::Disputed> disputed;
   };
 
+  void load();
+  void tell_the_source();
+  void save_soon();
   void count_disputed();
   void settle();
   void begin_step();
@@ -42,6 +48,8 @@ class FirstComparison {
   const Copy& copy_;
   Peers& peers_;
   proto::Compared compared_;
+  int loads_ = 0;  // That are under way, and will replace `compared_`.
+  std::optional<Canvass> telling_;
   Step step_;
   compare::VolumeSizes walked_;  // One volume.
   std::optional<history::Dissent> dissent_;

@@ -36,7 +36,7 @@ class Mender {
 
   Copy copy_;
   Peers peers_{copy_};
-  Donor donor_{copy_};
+  Donor donor_{copy_, [this](Callback<Status> done) { comparison_.begin_anew(std::move(done)); }};
   FirstComparison comparison_{copy_, peers_};
   std::list<std::optional<Attempt>> attempts_;
   std::deque<Errand> errands_;  // That wait for their turn.
