@@ -8,11 +8,19 @@
 
 namespace tidemark::admin {
 
+std::vector<std::reference_wrapper<const proto::ShardStatus>> every_copy_on(
+    const proto::NodeStatus& node) {
+  std::vector<std::reference_wrapper<const proto::ShardStatus>> all(node.shards().begin(),
+                                                                    node.shards().end());
+  all.insert(all.end(), node.second_copies().begin(), node.second_copies().end());
+  return all;
+}
+
 BlockTotals total_blocks(const Answers& answers) {
   BlockTotals totals;
   bool is_all_scrubbed = true;
   for (const auto& [node, status] : answers.nodes) {
-    for (const proto::ShardStatus& shard : status.shards()) {
+    for (const proto::ShardStatus& shard : every_copy_on(status)) {
       if (!shard.has_blocks()) continue;
       const proto::BlockHealth& blocks = shard.blocks();
       totals.bad += blocks.bad();

@@ -1,8 +1,10 @@
 // What the nodes of a site say of the blocks in their volumes.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "admin/problem.h"
 #include "admin/survey.h"
@@ -19,6 +21,9 @@ struct BlockTotals {
   std::optional<Nanos> scrub_age;  // The greatest. None until every copy has been scrubbed.
 };
 
+// With the second copies of a source site, which say nothing but what concerns their disks.
+std::vector<std::reference_wrapper<const proto::ShardStatus>> every_copy_on(
+    const proto::NodeStatus& node);
 BlockTotals total_blocks(const Answers& answers);
 std::string describe(const BlockTotals& totals);
 // What an operator should know of this copy, if anything.

@@ -96,7 +96,7 @@ void note_problems(const std::string& site, const Answers& answers, Problems& al
     std::uint64_t wanted = 0;
     bool is_all = true;
     std::vector<std::string> waiting;
-    for (const Shard& shard : status.shards()) {
+    for (const Shard& shard : every_copy_on(status)) {
       if (shard.is_absent() && !wire::is_member(answers.highest, shard.name())) continue;
       const bool is_untended = shard.is_absent() && !shard.is_stand_in();
       if (const Shard* own = is_untended ? find_starting(answers, shard.name()) : nullptr) {

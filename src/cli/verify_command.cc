@@ -26,7 +26,9 @@ std::string verdict_on(const history::Finding& finding) {
   const std::string copies = fmt::format("{}", fmt::join(finding.copies, " and "));
   switch (finding.doubt) {
     case Doubt::kStandby:
-      return fmt::format("the standby is in doubt: {}{}", copies,
+    case Doubt::kLocalCopy:
+      return fmt::format("the {} is in doubt: {}{}",
+                         finding.doubt == Doubt::kStandby ? "standby" : "local copy", copies,
                          finding.unreadable == finding.copies ? " cannot read it" : "");
     case Doubt::kSource:
       return fmt::format("the source is in doubt: {} agree against {}", copies, finding.source);
@@ -41,6 +43,7 @@ std::string verdict_on(const history::Finding& finding) {
 
 std::string_view side_in_doubt(Doubt doubt) {
   if (doubt == Doubt::kEither) return "either";
+  if (doubt == Doubt::kLocalCopy) return "local-copy";
   return doubt == Doubt::kStandby ? "standby" : "source";
 }
 
@@ -171,7 +174,7 @@ void add_verify_command(CLI::App& app) {
   command.add_flag("--from-start", options->from_start,
                    "Do not go on where an interrupted run stopped");
   auto* repair =
-      command.add_flag("--repair", options->repair, "Send the standby the ranges that differ");
+      command.add_flag("--repair", options->repair, "Send the other copies the ranges that differ");
   command.add_flag("--trust-source", options->trust_source, "Even where the source may be wrong")
       ->needs(repair);
   command.add_flag("--yes", options->yes, "Do the repair. Without this, only say what it replaces")

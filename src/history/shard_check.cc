@@ -95,7 +95,8 @@ void ShardCheck::resume(const Answers& pinned) {
   resumed_bytes_ = passed_bytes();
 }
 
-void ShardCheck::run(Lines lines, Callback<Status> done) {
+void ShardCheck::run(Lines lines, Callback<Status> done, bool has_local_copy) {
+  has_local_copy_ = has_local_copy;
   lines_ = std::move(lines);
   done_ = std::move(done);
   dissent_.reset();
@@ -165,7 +166,7 @@ void ShardCheck::on_digests(const Answers& answers, const proto::Scan& scan) {
   if (options_.rate != 0) next_scan_at_ += Nanos{read * (1s / 1ns) / options_.rate};
 
   const auto differences =
-      judge(digests, {asked.volume, offset_, end - offset_}, scan.block_bytes());
+      judge(digests, {asked.volume, offset_, end - offset_}, scan.block_bytes(), has_local_copy_);
   if (scan.block_bytes() == kFineBlockBytes) {
     unsettled_.assign(differences.begin(), differences.end());
     suspects_.front() = {asked.volume, end, asked.end() - end};
@@ -192,8 +193,8 @@ void ShardCheck::settle_next() {
       });
     }
     const Doubt doubt = unsettled_.front().doubt;
-    const bool has_good_source =
-        doubt == Doubt::kStandby || (options_.trust_source && doubt != Doubt::kSourceUnreadable);
+    const bool has_good_source = doubt == Doubt::kStandby || doubt == Doubt::kLocalCopy ||
+                                 (options_.trust_source && doubt != Doubt::kSourceUnreadable);
     if (options_.repair && has_good_source) return repair(unsettled_.front());
   }
   offset_ = suspects_.empty() ? scanned_to_ : suspects_.front().offset;

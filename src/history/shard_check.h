@@ -43,8 +43,9 @@ class ShardCheck {
   void resume(const Answers& pinned);
   bool is_quick() const { return options_.is_quick; }  // It neither uses nor leaves bookmarks.
   void leave_no_more_bookmarks() { is_clean_ = false; }
-  // `lines` begin with the source's. It hangs them up before `done`.
-  void run(Lines lines, Callback<Status> done);
+  // `lines` begin with the source's, and may end with a local copy's. It hangs them up before
+  // `done`.
+  void run(Lines lines, Callback<Status> done, bool has_local_copy = false);
   bool is_done() const { return volume_ == volumes_.size(); }
   std::uint64_t passed_bytes() const;                             // Of the volumes, holes included.
   std::uint64_t resumed_bytes() const { return resumed_bytes_; }  // Of those.
@@ -67,6 +68,7 @@ class ShardCheck {
   CheckOptions options_;
   Callback<const Finding&> on_finding_;
   Lines lines_;
+  bool has_local_copy_ = false;
   Callback<Status> done_;
   std::size_t volume_ = 0;
   std::uint64_t offset_ = 0;      // All before it is compared and reported.

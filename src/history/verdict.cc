@@ -28,10 +28,21 @@ Doubt doubt_of(const std::vector<Opinion>& all, const std::vector<std::size_t>& 
   return outvoted ? Doubt::kSource : Doubt::kEither;
 }
 
+Doubt doubt_with_local_copy(std::vector<Opinion> all, std::vector<std::size_t> differing) {
+  const std::size_t local = all.size() - 1;
+  if (differing.front() == local) {
+    const Doubt doubt = doubt_of(all, differing);
+    return doubt == Doubt::kStandby ? Doubt::kLocalCopy : doubt;
+  }
+  all.pop_back();
+  std::erase(differing, local);
+  return doubt_of(all, differing);
+}
+
 }  // namespace
 
 std::vector<Difference> judge(const std::vector<const proto::Digests*>& digests,
-                              const Extent& range, std::uint64_t block_bytes) {
+                              const Extent& range, std::uint64_t block_bytes, bool has_local_copy) {
   std::map<std::uint64_t, std::vector<Opinion>> blocks;
   for (std::size_t party = 0; party < digests.size(); ++party) {
     auto opinion_on = [&](std::uint64_t offset) -> Opinion& {
@@ -55,7 +66,8 @@ std::vector<Difference> judge(const std::vector<const proto::Digests*>& digests,
     for (std::size_t party = 0; party < opinions.size(); ++party) {
       if (!opinions[party].is_readable) found.unreadable.push_back(party);
     }
-    found.doubt = doubt_of(opinions, found.copies);
+    found.doubt = has_local_copy ? doubt_with_local_copy(opinions, found.copies)
+                                 : doubt_of(opinions, found.copies);
     Difference* last = differences.empty() ? nullptr : &differences.back();
     if (last != nullptr && last->extent.end() == offset && last->doubt == found.doubt &&
         last->copies == found.copies && last->unreadable == found.unreadable &&

@@ -13,6 +13,7 @@ enum class Doubt {
   kSource,   // The standby's copies agree with each other.
   kSourceUnreadable,
   kEither,
+  kLocalCopy,  // It alone differs, or cannot be read.
 };
 
 struct Difference {
@@ -23,8 +24,10 @@ struct Difference {
 };
 
 // `digests` begin with the source's, and all cover `range`. Like neighbours are joined, up to
-// what one request may read.
+// what one request may read. The last may be a local copy's, which was made from the source, and so
+// is no witness for it against the standby.
 std::vector<Difference> judge(const std::vector<const proto::Digests*>& digests,
-                              const Extent& range, std::uint64_t block_bytes);
+                              const Extent& range, std::uint64_t block_bytes,
+                              bool has_local_copy = false);
 
 }  // namespace tidemark::history

@@ -16,6 +16,22 @@ constexpr Nanos kPause = 1s;
 constexpr Nanos kTimeToStart = wire::kStallGrace;  // For a copy that does not answer.
 constexpr Nanos kTimeToCatchUp = 60s;              // For one that does.
 constexpr Nanos kTimeWithoutProgress = 30s;
+constexpr int kMostLocalMisses = 2;  // The others are then compared without it.
+
+bool is_ready(const proto::State& copy, bool is_local) {
+  return is_local ? copy.second_copy().has_image_source() : copy.is_in_step();
+}
+
+// Of answers to a pin.
+Status check_same_cut(const Result<Answer>& answer, const Answer& source, const Line& line) {
+  TRY(answer);
+  const wire::CutName& cut = source.reply.pinned().cut();
+  if (wire::cut_of(answer->reply.pinned().cut()) == wire::cut_of(cut) ||
+      !rule_holds("verify-at-one-cut")) {
+    return {};
+  }
+  return fail("{}: {} is behind, and skipped cut {}", line.shard(), line.node(), cut.number());
+}
 
 }  // namespace
 
@@ -86,23 +102,31 @@ void Verification::choose_lines(const Answers& states) {
     job.lines.push_back(lines_.all()[*source]);
     job.absent.clear();
     Nanos patience{};
+    Line* local_copy = nullptr;
     for (const std::size_t i : by_shard[shard]) {
       Line& line = *lines_.all()[i];
-      if (config_.nodes.at(line.node()).site == config_.nodes.at(job.lines[0]->node()).site)
+      const bool is_local =
+          config_.nodes.at(line.node()).site == config_.nodes.at(job.lines[0]->node()).site;
+      if (i == *source || (is_local && config_.source_copies < 2)) continue;
+      if (states[i] && is_ready(states[i]->reply.state(), is_local)) {
+        is_local ? void(local_copy = &line) : job.lines.push_back(&line);
         continue;
-      if (states[i] && states[i]->reply.state().is_in_step()) {
-        job.lines.push_back(&line);
-      } else {
-        job.absent.push_back(
-            states[i] ? fmt::format("{} on {}: it is not a standby in step", shard, line.node())
-                      : states[i].error().message);
-        patience = std::max(patience, states[i] ? kTimeToCatchUp : kTimeToStart);
       }
+      // The standby's come first, since without them nothing is compared.
+      job.absent.insert(is_local ? job.absent.end() : job.absent.begin(),
+                        states[i] ? fmt::format("{} on {}: it is not a {} in step", shard,
+                                                line.node(), is_local ? "local copy" : "standby")
+                                  : states[i].error().message);
+      patience = std::max(patience, states[i] ? kTimeToCatchUp : kTimeToStart);
     }
     job.is_waiting = job.lines.size() > 1 && clock_.steady() - began_at_ < patience;
-    if (job.lines.size() > 1 && !job.is_waiting) continue;
-    job.problem = job.absent.front();
-    job.lines.clear();
+    job.has_local_copy = local_copy != nullptr;
+    if (job.lines.size() == 1 || job.is_waiting) {
+      job.problem = job.absent.front();
+      job.lines.clear();
+    } else if (job.has_local_copy) {
+      job.lines.push_back(local_copy);
+    }
   }
 }
 
@@ -132,23 +156,32 @@ void Verification::choose_cut(const Answers& sources) {
   }
 }
 
-void Verification::start(Job& job, const Answers& pinned) {
+void Verification::start(Job& job, Answers pinned) {
+  if (job.has_local_copy && check_all({pinned.begin(), pinned.end() - 1})) {
+    const Status given = check_same_cut(pinned.back(), *pinned.front(), *job.lines.back());
+    job.local_misses = given ? 0 : job.local_misses + 1;
+    if (!given && job.local_misses < kMostLocalMisses) return end_job(job, given);
+    if (!given) {
+      job.absent.push_back(given.error().message);
+      job.lines.back()->hang_up();
+      job.lines.pop_back();
+      pinned.pop_back();
+      job.has_local_copy = false;
+    }
+  }
   if (const Status all = check_all(pinned); !all) {
     return end_job(job, fail("{} (the standby must be current)", all.error().message));
   }
-  const wire::CutName& cut = pinned.front()->reply.pinned().cut();
-  for (const auto& answer : pinned) {
-    if (wire::cut_of(answer->reply.pinned().cut()) != wire::cut_of(cut) &&
-        rule_holds("verify-at-one-cut")) {
-      return end_job(job, fail("{}: the standby is behind, and skipped cut {}",
-                               job.lines.front()->shard(), cut.number()));
-    }
+  for (std::size_t i = 1; i < pinned.size(); ++i) {
+    const Status same = check_same_cut(pinned[i], *pinned.front(), *job.lines[i]);
+    if (!same) return end_job(job, same);
   }
-  outcome_.cuts.insert(cut.number());
+  outcome_.cuts.insert(pinned.front()->reply.pinned().cut().number());
   outcome_.problems.insert(outcome_.problems.end(), job.absent.begin(), job.absent.end());
   limit_to_source(job, pinned.front()->reply.state());
   for (std::size_t i = 1; i < pinned.size(); ++i) {
-    const auto& whole = pinned[i]->reply.state().whole_sizes();
+    const proto::State& state = pinned[i]->reply.state();
+    const auto& whole = (state.has_second_copy() ? state.second_copy() : state).whole_sizes();
     for (const auto& [volume, size] : pinned.front()->reply.state().whole_sizes()) {
       if (whole.contains(volume) || !job.check->is_to_compare(volume)) continue;
       job.check->leave_no_more_bookmarks();
@@ -159,7 +192,9 @@ void Verification::start(Job& job, const Answers& pinned) {
   if (!job.absent.empty()) job.check->leave_no_more_bookmarks();
   if (!job.check->is_quick()) job.source = job.lines.front();
   job.check->resume(pinned);
-  job.check->run(job.lines, [this, &job](const Status& outcome) { end_job(job, outcome); });
+  job.check->run(
+      job.lines, [this, &job](const Status& outcome) { end_job(job, outcome); },
+      job.has_local_copy);
 }
 
 void Verification::end_job(Job& job, const Status& outcome) {

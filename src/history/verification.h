@@ -42,13 +42,15 @@ class Verification {
     Line* source = nullptr;           // Once it may hold a bookmark.
     std::string problem;
     bool is_waiting = false;
+    bool has_local_copy = false;  // As the last of `lines`.
+    int local_misses = 0;         // Rounds in a row in which it did not give the cut.
   };
 
   void begin_round();
   void choose_lines(const Answers& states);
   void limit_to_source(Job& job, const proto::State& source);
   void choose_cut(const Answers& sources);
-  void start(Job& job, const Answers& pinned);
+  void start(Job& job, Answers pinned);
   void end_job(Job& job, const Status& outcome);
   void end_round();
 

@@ -137,13 +137,13 @@ void LocalFeed::on_ack() {
   if (aim_.sends_cuts) {
     sent_->set_next_cut(std::max(sent_->next_cut(), last_ack_->lowest_live_cut()));
     if (sent_->next_cut() > 0) outbox_.gate().raise_number(sent_->next_cut() - 1);
-    cuts_.drop_below(last_ack_->lowest_live_cut());
   }
+  cuts_.drop_below(aim_.sends_cuts ? last_ack_->lowest_live_cut() : sent_->next_cut());
   pump();
 }
 
-void LocalFeed::on_complete(const cut::CompleteCut& cut) {
-  if (aim_.sends_cuts) cuts_.add(cut);
+void LocalFeed::on_complete(const cut::CompleteCut& cut, bool is_viewed) {
+  if (aim_.sends_cuts || is_viewed) cuts_.add(cut);
 }
 
 bool LocalFeed::has_room_for_a_body() const {

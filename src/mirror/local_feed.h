@@ -38,7 +38,8 @@ class LocalFeed {
   ~LocalFeed() { outbox_.spare_from(std::nullopt); }
 
   const Aim& aim() const { return aim_; }
-  void on_complete(const cut::CompleteCut& cut);
+  // A cut of which a command has a view is named to any copy, so that it can have the same there.
+  void on_complete(const cut::CompleteCut& cut, bool is_viewed);
   void pump();  // Call when the journal has grown or a cut was decided.
 
   // The first record that the copy has yet to make durable. None while it is not connected.

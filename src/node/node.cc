@@ -374,6 +374,7 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
   }
   for (const auto& [name, shard] : shards_) {
     if (auto part = shard->status(known)) *status.add_shards() = std::move(*part);
+    if (auto part = shard->status_as_second_copy()) *status.add_second_copies() = std::move(*part);
     if (const std::string why = shard->why_second_copy_stopped();
         !why.empty() &&
         (wire::feeds_second_copies(record(), self_.site) || config_.source_copies > 1)) {

@@ -72,7 +72,8 @@ Status Serving::start(bool is_just_promoted) {
   primary_ = std::move(*primary);
   volumes_.emplace(copy_, *primary_);
   primary_->set_terms(copy_.terms());
-  primary_->watch_cuts([&disk](const cut::CompleteCut& cut) { disk.history().on_complete(cut); });
+  primary_->watch_cuts(
+      [&disk](const cut::CompleteCut& cut) { return disk.history().on_complete(cut); });
   follow_second_copies();
   return {};
 }

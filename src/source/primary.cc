@@ -208,9 +208,9 @@ cut::GateEvents Primary::gate_events() {
 
 void Primary::take_cuts() {
   while (const auto cut = gate_.take()) {
-    if (on_cut_) on_cut_(*cut);
+    const bool is_viewed = on_cut_ && on_cut_(*cut);
     outbox_->cuts().add(*cut);
-    if (local_feed_) local_feed_->on_complete(*cut);
+    if (local_feed_) local_feed_->on_complete(*cut, is_viewed);
     const rejoin::Interim& interim = site_->interim();
     if (sender_ && interim.feeds_second_copies() && !interim.awaits_rejoin() &&
         sender_->status().committed_cut != 0) {

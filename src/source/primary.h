@@ -48,7 +48,10 @@ class Primary {
   Frontend* frontend() const { return frontend_.get(); }  // Null until it serves.
   void on_store_progress();
   // Tells of each complete cut, before the applier can pass it.
-  void watch_cuts(Callback<const cut::CompleteCut&> on_cut) { on_cut_ = std::move(on_cut); }
+  // `on_cut` says whether the local copy must be told where that cut lies.
+  void watch_cuts(std::function<bool(const cut::CompleteCut&)> on_cut) {
+    on_cut_ = std::move(on_cut);
+  }
   // Greets the standby anew, with these.
   void set_terms(ship::Terms terms);
   // Call when the config has changed. The volumes follow set_terms() alone.
@@ -106,7 +109,7 @@ class Primary {
   Events events_;
   SourceSite* site_ = nullptr;  // Null without replication.
   ship::Terms terms_;
-  Callback<const cut::CompleteCut&> on_cut_;
+  std::function<bool(const cut::CompleteCut&)> on_cut_;
   std::vector<std::string> standby_nodes_;
   std::string heir_;  // Its local copy. Empty if it has none.
   std::uint64_t layout_sum_ = 0;

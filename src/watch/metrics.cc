@@ -62,21 +62,18 @@ class Sheet {
   std::vector<prometheus::MetricFamily> families_;
 };
 
-void add_shard(Sheet& sheet, const Shard& shard) {
-  auto add = [&](const std::string& name, const char* help, auto value) {
+auto adder_for(Sheet& sheet, const Shard& shard) {
+  return [&](const std::string& name, const char* help, auto value) {
     sheet.add("shard_" + name, help, value, {"shard", shard.name()});
   };
-  add("serving", "Whether the shard takes writes here.",
-      shard.phase() == Shard::SERVING && !shard.holds_writes());
+}
+
+void add_disk(Sheet& sheet, const Shard& shard) {
+  const auto add = adder_for(sheet, shard);
   add("stopped", "Whether the shard needs an operator.", shard.phase() == Shard::STOPPED);
-  add("connected", "Whether it has a stream to or from the other site.", shard.is_connected());
-  add("in_step", "Whether the standby's copy holds the committed cut.", shard.is_in_step());
-  add("by_reference", "Whether its backlog has left the journal.", shard.is_by_reference());
   add("journal_used_bytes", "Journal space in use.", shard.journal_used_bytes());
   add("journal_capacity_bytes", "The journal's size.", shard.journal_capacity_bytes());
   add("staged_bytes", "Received data that waits outside the journal.", shard.staged_bytes());
-  add("spooled_bytes", "Disk that the log of its backlog takes.", shard.spooled_bytes());
-  add("saved_bytes", "Old content kept for cycles held by reference.", shard.saved_bytes());
   add("space_wanted_bytes", "Disk space to free for it to go on.", shard.space_wanted_bytes());
   add("journaled_bytes_total", "Bytes written to the journal.", shard.journaled_bytes());
   if (const admin::proto::BlockHealth& blocks = shard.blocks(); shard.has_blocks()) {
@@ -91,6 +88,17 @@ void add_shard(Sheet& sheet, const Shard& shard) {
           Nanos(blocks.scrub_age_ns()));
     }
   }
+}
+
+void add_shard(Sheet& sheet, const Shard& shard) {
+  const auto add = adder_for(sheet, shard);
+  add("serving", "Whether the shard takes writes here.",
+      shard.phase() == Shard::SERVING && !shard.holds_writes());
+  add("connected", "Whether it has a stream to or from the other site.", shard.is_connected());
+  add("in_step", "Whether the standby's copy holds the committed cut.", shard.is_in_step());
+  add("by_reference", "Whether its backlog has left the journal.", shard.is_by_reference());
+  add("spooled_bytes", "Disk that the log of its backlog takes.", shard.spooled_bytes());
+  add("saved_bytes", "Old content kept for cycles held by reference.", shard.saved_bytes());
   if (shard.phase() != Shard::SERVING && shard.phase() != Shard::QUIESCED && !shard.is_absent()) {
     return;
   }
@@ -101,6 +109,20 @@ void add_shard(Sheet& sheet, const Shard& shard) {
   add("backlog_bytes", "Data that the standby lacks.", shard.backlog_bytes());
   add("shipped_bytes_total", "Data sent, before compression.", shard.shipped_bytes());
   add("wire_bytes_total", "Data sent, after compression.", shard.wire_bytes());
+}
+
+// A leader may stand in for a shard of which it holds a second copy, and a series has one value.
+std::vector<Shard> disks_on(const admin::proto::NodeStatus& node) {
+  std::vector<Shard> disks(node.second_copies().begin(), node.second_copies().end());
+  for (const Shard& shard : node.shards()) {
+    const auto held = std::ranges::find(disks, shard.name(), &Shard::name);
+    if (held == disks.end()) {
+      disks.push_back(shard);
+    } else if (shard.phase() == Shard::STOPPED) {
+      held->set_phase(Shard::STOPPED);
+    }
+  }
+  return disks;
 }
 
 void add_volumes(Sheet& sheet, const View& view) {
@@ -132,6 +154,7 @@ void add_node(Sheet& sheet, const View& view) {
               own.fitness().certificate_seconds_left());
   }
   for (const Shard& shard : own.shards()) add_shard(sheet, shard);
+  for (const Shard& shard : disks_on(own)) add_disk(sheet, shard);
   if (!own.has_cuts()) return;
   const admin::proto::CutStatus& cuts = own.cuts();
   sheet.add("node_cuts_marked_total", "Cuts that the node marked.", cuts.marked());

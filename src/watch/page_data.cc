@@ -27,14 +27,15 @@ Json host_of(const std::string& name, const admin::SiteStatus& site, const admin
   bool has_problem = !found->second.problem().empty();
   if (has_problem) notes.push_back(found->second.problem());
   const bool is_source = site.role == wire::Role::kSource;
-  std::string_view condition = "well";
+  const bool is_slowest =
+      is_source && std::ranges::count(found->second.shards(), site.slowest_shard, &Shard::name) > 0;
+  std::string_view condition = is_slowest ? "slowest" : "well";
   std::uint64_t backlog_bytes = 0;
-  for (const Shard& shard : found->second.shards()) {
+  for (const Shard& shard : admin::every_copy_on(found->second)) {
     // A stand-in's problem is that of the node which is away.
     const bool is_only_alone = has_no_standby && shard.phase() == Shard::SERVING;
     has_problem |= (!shard.problem().empty() && !shard.is_absent() && !is_only_alone) ||
                    shard.space_wanted_bytes() > 0;
-    if (is_source && shard.name() == site.slowest_shard) condition = "slowest";
     if (!shard.exposure().empty()) condition = "exposed";
     backlog_bytes += shard.backlog_bytes();
     for (admin::Problem& problem : admin::block_problems(shard)) {
