@@ -4,8 +4,12 @@
 
 **How it showed.** With a cap of 2 MB/s, a host with a backlog of 200 MiB was killed. The link then carried up to 140 MB/s. Nothing was lost.
 
-**Cause.** By reading: `mirror::Courier::pump` has no `pace::Allowance`.
+**Cause.** `mirror::Courier::pump` had no `pace::Allowance`.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** The courier to the standby has its shard's allowance, and keeps to it while there is a cap, from the config or from `limit`.
 
-**Test.** `test_a_dead_hosts_backlog_keeps_to_the_cap`, expected to fail.
+**Not chosen.** Pacing it without a cap too: every cut waits for that shard, so it is the one to go first.
+
+**Cost.** Under a cap, a dead host's backlog takes its size divided by the cap, uncompressed, and the handover waits for that. `tidemark limit` can lift the cap.
+
+**Test.** `StandIn.KeepsToTheCap`.

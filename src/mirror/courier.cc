@@ -27,6 +27,7 @@ Courier::Courier(env::Env env, const ship::Terms& terms, Custody seal, Route rou
       terms_(with_mandate(terms, seal_)),
       name_(std::move(route.name)),
       on_number_(std::move(on_number)),
+      pacing_(route.pacing),
       line_(env, terms_,
             {[this] { copy_clock_ = {}; },
              [this](const ship::proto::ToSource& message) { on_message(message); },
@@ -36,6 +37,10 @@ Courier::Courier(env::Env env, const ship::Terms& terms, Custody seal, Route rou
              },
              // The node's own shards, or its leader, bring that news.
              [](const wire::Epoch&) {}}) {
+  if (pacing_ != nullptr) {
+    allowance_.emplace(*pacing_, terms_.shard,
+                       pace::Allowance::Events{[this] { return demand(); }, [this] { pump(); }});
+  }
   line_.set_carriers(std::move(route.carriers));
   line_.aim_at(std::move(route.nodes));
 }
@@ -63,7 +68,9 @@ Status Courier::check_copy(const ship::proto::Progress& held) const {
 
 void Courier::on_message(const ship::proto::ToSource& message) {
   if (!message.has_ack()) return line_.hang_up({name_ + " sent something unexpected"});
+  const std::uint64_t was_in_flight = sent_ ? bytes_in_flight() : 0;
   last_ack_ = message.ack();
+  if (sent_ && is_capped()) allowance_->on_delivered(was_in_flight - bytes_in_flight(), 0ns);
   copy_clock_.observe(last_ack_->sent_at(), env_.clock.boot());
   const std::uint64_t lowest_live = last_ack_->lowest_live_cut();
   cuts_.drop_below(lowest_live);
@@ -84,9 +91,12 @@ void Courier::pump() {
   auto has_room = [this] {
     const ship::proto::Progress& held = last_ack_->durable();
     return sent_->batches() - held.batches() < kMaxBatchesInFlight &&
-           position() - Lsn{held.exact().lsn()} < kMaxBytesInFlight;
+           bytes_in_flight() < kMaxBytesInFlight;
   };
-  if (position() < end() && has_room()) fetch();
+  if (position() < end() && has_room() &&
+      (!is_capped() || allowance_->may_send(bytes_in_flight()))) {
+    fetch();
+  }
   while (position() == end() && has_room()) {
     const cut::CompleteCut* cut = cuts_.first_from(end(), sent_->next_cut());
     if (cut == nullptr) return;
@@ -96,6 +106,15 @@ void Courier::pump() {
         ship::dated(*cut, env_.clock, copy_clock_);
     send(message, {});
   }
+}
+
+// Without a cap, the link's other users wait for it anyway.
+pace::Demand Courier::demand() const {
+  if (!is_capped() || !sent_ || last_ack_->is_full() || !obstacle_.empty()) return {};
+  return {.next_cut = sent_->next_cut(),
+          .waiting_bytes = end() - position(),
+          .in_flight_bytes = bytes_in_flight(),
+          .is_behind = position() < end()};
 }
 
 void Courier::fetch() {
@@ -148,6 +167,7 @@ void Courier::send(ship::proto::ToStandby& message, Bytes data) {
   sent_->set_batches(sent_->batches() + 1);
   message.mutable_batch()->mutable_after()->MergeFrom(*sent_);
   message.mutable_batch()->set_backlog_bytes(end() - position());
+  if (allowance_) allowance_->on_sent(data.size());
   line_.send(wire::pack(message, std::move(data)));
 }
 

@@ -6,6 +6,7 @@
 
 #include "mirror/collector.h"
 #include "mirror/trail.h"
+#include "pace/client.h"
 #include "ship/cut_list.h"
 #include "ship/sender.h"
 
@@ -17,6 +18,7 @@ class Courier {
     std::string name;                // Of the copy, for people.
     std::vector<std::string> nodes;  // It takes the best of these.
     std::vector<std::string> carriers;
+    pace::Client* pacing = nullptr;  // If it crosses the link. It outlives the courier.
   };
 
   // `on_number` gets a number that later cuts must exceed.
@@ -34,6 +36,11 @@ class Courier {
   void on_message(const ship::proto::ToSource& message);
   Status check_copy(const ship::proto::Progress& held) const;
   void pump();
+  pace::Demand demand() const;
+  bool is_capped() const { return pacing_ != nullptr && pacing_->cap() != 0; }
+  std::uint64_t bytes_in_flight() const {
+    return position() - Lsn{last_ack_->durable().exact().lsn()};
+  }
   void fetch();
   void send_records(const std::vector<Record>& records);
   void send(ship::proto::ToStandby& message, Bytes data);
@@ -53,6 +60,8 @@ class Courier {
   std::optional<ship::proto::Progress> sent_;  // On this channel, once the copy can follow on.
   std::string obstacle_;
   std::string link_problem_;
+  pace::Client* pacing_;
+  std::optional<pace::Allowance> allowance_;
   ship::StandbyLine line_;
 };
 

@@ -4,15 +4,16 @@
 
 namespace tidemark::mirror {
 
-StandIn::StandIn(env::Env env, cut::Cuts& cuts, const Shard& shard, const KeyState& seal,
-                 bool saw_it_made, Callback<> on_end)
+StandIn::StandIn(env::Env env, cut::Cuts& cuts, pace::Client& pacing, const Shard& shard,
+                 const KeyState& seal, bool saw_it_made, Callback<> on_end)
     : local_copy_(shard.local_copy),
       end_(Lsn{seal.custody.end()}),
       watch_(
           env, cuts, {shard.terms.shard, seal, shard.peers, saw_it_made},
           {[this](const std::vector<cut::CompleteCut>& checked) { to_standby_.add_cuts(checked); },
            std::move(on_end)}),
-      to_standby_(env, shard.terms, seal.custody, {"the standby", shard.standby_nodes, shard.peers},
+      to_standby_(env, shard.terms, seal.custody,
+                  {"the standby", shard.standby_nodes, shard.peers, &pacing},
                   [this](std::uint64_t number) { watch_.raise_number(number); }) {
   if (shard.local_copy.empty() || !rule_holds("bring-the-local-copy-to-the-seal")) return;
   to_local_copy_.emplace(env, shard.terms, seal.custody,

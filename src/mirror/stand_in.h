@@ -20,8 +20,8 @@ class StandIn {
   };
 
   // `seal` has been read from etcd. The last two are SealWatch's.
-  StandIn(env::Env env, cut::Cuts& cuts, const Shard& shard, const KeyState& seal, bool saw_it_made,
-          Callback<> on_end);
+  StandIn(env::Env env, cut::Cuts& cuts, pace::Client& pacing, const Shard& shard,
+          const KeyState& seal, bool saw_it_made, Callback<> on_end);
 
   ship::SenderStatus status() const { return to_standby_.status(); }
   // Why the recovery point cannot advance until the shard's node is back. Empty if it can.

@@ -9,10 +9,11 @@ namespace {
 constexpr Nanos kWordLasts = 30s;  // A shard that it releases may take a while to start.
 }
 
-Station::Station(env::Env env, cut::Cuts& cuts, std::string node, const std::string& data_dir,
-                 Group group, Callback<wire::Epoch> on_move)
+Station::Station(env::Env env, cut::Cuts& cuts, pace::Client& pacing, std::string node,
+                 const std::string& data_dir, Group group, Callback<wire::Epoch> on_move)
     : env_(env),
       cuts_(cuts),
+      pacing_(pacing),
       node_(std::move(node)),
       group_(std::move(group)),
       on_move_(std::move(on_move)),
@@ -47,7 +48,7 @@ void Station::set_leader(const std::string& leader) {
   if (leader != node_) {
     warden_.reset();
   } else if (!warden_) {
-    warden_ = std::make_unique<Warden>(env_, cuts_, group_, report_, began_at_,
+    warden_ = std::make_unique<Warden>(env_, cuts_, pacing_, group_, report_, began_at_,
                                        std::bind_front(&Station::note_owner, this));
   }
   leader_.aim_at(warden_ ? "" : leader);

@@ -12,8 +12,8 @@ class Station {
  public:
   // Fenced tails are kept in `data_dir`. `cuts` outlives this. `on_move` gets the epoch with an
   // owner that a key has named, in a turn of its own.
-  Station(env::Env env, cut::Cuts& cuts, std::string node, const std::string& data_dir, Group group,
-          Callback<wire::Epoch> on_move);
+  Station(env::Env env, cut::Cuts& cuts, pace::Client& pacing, std::string node,
+          const std::string& data_dir, Group group, Callback<wire::Epoch> on_move);
 
   void set_leader(const std::string& leader);
   // Whether this node answers for `shard`. Set it before the shard joins the cuts, and clear it
@@ -43,6 +43,7 @@ class Station {
 
   env::Env env_;
   cut::Cuts& cuts_;
+  pace::Client& pacing_;
   std::string node_;
   Group group_;
   Callback<wire::Epoch> on_move_;

@@ -17,10 +17,12 @@ constexpr Nanos kNameAfter = 1500ms;  // A shard that has been absent for less m
 
 }  // namespace
 
-Warden::Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::Report& own,
-               const env::Revision& began_at, Callback<const std::string&, const Custody&> on_key)
+Warden::Warden(env::Env env, cut::Cuts& cuts, pace::Client& pacing, const Group& group,
+               const proto::Report& own, const env::Revision& began_at,
+               Callback<const std::string&, const Custody&> on_key)
     : env_(env),
       cuts_(cuts),
+      pacing_(pacing),
       group_(group),
       own_(own),
       began_at_(began_at),
@@ -183,7 +185,7 @@ void Warden::act(const std::string& shard, Case& absent) {
         Collector::Events{[this, &shard, &absent] { seal_if_fenced(shard, absent); }});
   } else if (is_sealed(custody) && !absent.stand_in) {
     env_.log.info("{}: its last writes are safe; standing in for its node", shard);
-    absent.stand_in = std::make_unique<StandIn>(env_, cuts_, configured, absent.key,
+    absent.stand_in = std::make_unique<StandIn>(env_, cuts_, pacing_, configured, absent.key,
                                                 !absent.is_from_before, [this, &absent] {
                                                   look_soon();
                                                   absent.stand_in.reset();

@@ -41,8 +41,9 @@ class Warden {
  public:
   // The references outlive it. `own` is this node's report. A key of a later revision than
   // `began_at` was written while this node ran. `on_key` gets each new value.
-  Warden(env::Env env, cut::Cuts& cuts, const Group& group, const proto::Report& own,
-         const env::Revision& began_at, Callback<const std::string&, const Custody&> on_key);
+  Warden(env::Env env, cut::Cuts& cuts, pace::Client& pacing, const Group& group,
+         const proto::Report& own, const env::Revision& began_at,
+         Callback<const std::string&, const Custody&> on_key);
 
   // Call when `own` has changed. No shard that it names has a stand-in when this returns.
   void on_reports();
@@ -86,6 +87,7 @@ class Warden {
 
   env::Env env_;
   cut::Cuts& cuts_;
+  pace::Client& pacing_;
   const Group& group_;
   const proto::Report& own_;
   const env::Revision& began_at_;

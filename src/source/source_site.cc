@@ -141,7 +141,8 @@ SourceSite::SourceSite(env::Env env, const config::Config& config, const config:
       cuts_(start_far_cuts(env, cut_options(),
                            [this] { return config_.nodes_of(config_.other_site(node_.site)); })),
       pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
-      station_(env, *cuts_, node.name, node.data_dir, group_of(config, node.site, epoch_, interim_),
+      station_(env, *cuts_, pacing_, node.name, node.data_dir,
+               group_of(config, node.site, epoch_, interim_),
                [on_news, site = node.site](const wire::Epoch& moved) {
                  on_news(wire::record_entering(moved, site));
                }) {}
