@@ -4,6 +4,7 @@
 #include "mirror/run.h"
 #include "mirror/tests/site.h"
 #include "simulator/expect.h"
+#include "store/tests/rig.h"
 #include "wire/pack.h"
 
 namespace tidemark::mirror {
@@ -104,6 +105,44 @@ TEST(Keeper, SaysThatATailWithNoRecordIsLostWhenItIsFenced) {
                      [](const Error&) {}});
   EXPECT_TRUE(is_writer_dropped);
   EXPECT_TRUE(answer.is_lost());
+}
+
+TEST(Keeper, HoldsManyTailsOfJustUnderFourMebibytes) {
+  store::Rig owner;
+  owner.options.journal_size = 16 * kMiB;
+  owner.restart();
+  const Lsn begin = owner.store->append_note("");
+  owner.store->keep_in_memory_from(begin);
+  for (int i = 0; i < 60; ++i) owner.store->append_write(store::kLog, 0, Bytes(64 * kKiB, 'm'));
+  const Keeper keeper(owner.world.add_machine("keeper", "east").env(), "keeper", "/data/tails",
+                      {"host"}, 64 * kMiB, {[] {}, [](const std::string&, const Custody&) {}});
+  std::set<std::string> complaints;
+  int whole_tails = 0;
+  auto on_ack = [&](const env::Message& message) {
+    const auto ack = wire::unpack<proto::FromKeeper>(message.head).value();
+    complaints.insert(ack.complaint());
+    if (Lsn{ack.end()} == owner.store->head()) ++whole_tails;
+  };
+  std::vector<std::unique_ptr<env::Channel>> writers;
+  for (std::uint64_t id = 1; id <= 28; ++id) {
+    env::Channel& writer = *writers.emplace_back(owner.machine.env().network.connect(
+        "keeper", kKeeperService, {}, {on_ack, [](const Error&) {}}));
+    proto::ToKeeper request;
+    request.set_version(kTailVersion);
+    request.mutable_open()->set_id(id);
+    writer.send(wire::pack(request));
+    RunReader reader(*owner.store, "secret");
+    for (Lsn at = begin; at < owner.store->head();) {
+      *request.mutable_run() = reader.read(at).value();
+      at = end_of(request.run());
+      Bytes records = std::exchange(*request.mutable_run()->mutable_data(), {});
+      writer.send(wire::pack(request, std::move(records)));
+      owner.world.run_for(10ms);
+    }
+  }
+  owner.world.run_for(1s);
+  EXPECT_EQ(whole_tails, 28);
+  EXPECT_THAT(complaints, testing::ElementsAre(""));
 }
 
 }  // namespace
