@@ -1,9 +1,16 @@
-# `status` promises a handover before the shard has mirrors (N98, open)
+# `status` promised handovers that a lost host did not get (N21, N98)
 
-**Found by** the set-up of another test, which failed in 2 of 12 runs on a busy machine.
+**Found by** the check of promises, the testers of handovers and of the field, and the set-up of another test.
 
-**How it shows.** The old owner returns, and `can_hand_over` becomes true. The heir dies within a second, and its shard "cannot be handed over now, as it was not mirrored".
+**How it showed.** `can_hand_over` was true, the host died, and its shard stayed down: after two handovers within 10 minutes, or before an heir had mirrors.
 
-**Cause,** by reading. `Primary::obstacle_to_handover` judges a `move`, which needs no mirrors. A handover from a dead host does.
+**Cause.** `Primary::obstacle_to_handover` judges a `move`. The leader needs more for a dead host, and asked that only once the host was away.
 
-**Test.** `test_an_heir_that_dies_at_once_is_handed_over_if_status_said_so`, which depends on timing.
+**Fix.** The owner also reports `obstacle_after_a_loss`, from the leader's own `why_handovers_rest` and from the key that its guard holds. It makes `can_hand_over` and
+`survives_one_loss` false, also for the shards that share a database. `move` does not wait for it.
+
+**Not chosen.** Ending the row once the group has recovered: a database that kills its host recovers each time too.
+
+**Cost.** `can_hand_over` is never true in a site without mirrors.
+
+**Tests.** `HandoverForecast.*`.

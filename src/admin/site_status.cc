@@ -19,6 +19,7 @@
 #include "admin/problem_code.h"
 #include "admin/whereabouts.h"
 #include "config/quantity.h"
+#include "group/companions.h"
 #include "group/placement.h"
 #include "wire/images.h"
 #include "wire/pack.h"
@@ -192,6 +193,23 @@ std::string prospect_of(const proto::LocalCopy& copy) {
   return fmt::format("is handed to {} in {} s, unless its node returns", copy.node(), wait.count());
 }
 
+// The shards of a database are handed over together, or not at all.
+void note_companions(const config::Config& config, SiteStatus& status) {
+  const auto alone = status.local_copies;
+  for (const auto& [name, copy] : alone) {
+    if (copy.obstacle().empty() && copy.obstacle_after_a_loss().empty()) continue;
+    for (const auto& other : group::companions_of(config, status.epoch, config.shards.at(name))) {
+      const auto theirs = status.local_copies.find(other);
+      if (other == name || theirs == status.local_copies.end() ||
+          !theirs->second.obstacle_after_a_loss().empty()) {
+        continue;
+      }
+      theirs->second.set_obstacle_after_a_loss("it shares a database with " + name +
+                                               ", which would stay");
+    }
+  }
+}
+
 void note_local_copies(const config::Config& config, const Copies& copies, SiteStatus& status,
                        Grouped& exposures) {
   Grouped problems;
@@ -209,8 +227,12 @@ void note_local_copies(const config::Config& config, const Copies& copies, SiteS
       exposures.add(name, {kAtRisk, "has no current local copy: " + local.problem()});
     } else if (!local.obstacle().empty()) {
       exposures.add(name, {kAtRisk, "could not be handed over now, as " + local.obstacle()});
+    } else if (!local.obstacle_after_a_loss().empty()) {
+      exposures.add(name, {kAtRisk, "could be handed over only by `tidemark move`, as " +
+                                        local.obstacle_after_a_loss()});
     }
   }
+  note_companions(config, status);
   problems.append_to(status.problems);
 }
 

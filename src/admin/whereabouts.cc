@@ -11,6 +11,9 @@ namespace tidemark::admin {
 std::string Whereabouts::describe_handover() const {
   if (is_handing_over)
     return "is being handed over" + (obstacle.empty() ? "" : ", but " + obstacle);
+  if (obstacle.empty() && !obstacle_after_a_loss.empty()) {
+    return "could be handed over only by `tidemark move`, as " + obstacle_after_a_loss;
+  }
   return obstacle.empty() ? "could be handed to " + local_copy + " now"
                           : "could not be handed over now, as " + obstacle;
 }
@@ -46,6 +49,7 @@ std::map<std::string, Whereabouts> whereabouts_of(const config::Config& config,
     one.local_copy = copy->second.node();
     one.is_handing_over = copy->second.is_handing_over();
     one.obstacle = copy->second.obstacle();
+    one.obstacle_after_a_loss = copy->second.obstacle_after_a_loss();
   }
   for (const auto& [node, answer] : answers.nodes) {
     for (const proto::ShardStatus& shard : answer.shards()) {

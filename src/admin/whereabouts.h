@@ -14,8 +14,12 @@ struct Whereabouts {
   bool is_handing_over = false;
   // Why it could not be handed over now, or what its handover waits for. Empty if nothing.
   std::string obstacle;
+  std::string obstacle_after_a_loss;  // Why the loss of its node would bring none all the same.
 
-  bool can_hand_over() const { return obstacle.empty() && !is_handing_over; }
+  const std::string& any_obstacle() const {
+    return obstacle.empty() ? obstacle_after_a_loss : obstacle;
+  }
+  bool can_hand_over() const { return any_obstacle().empty() && !is_handing_over; }
   std::string describe_handover() const;
 };
 

@@ -129,7 +129,7 @@ Json shards_of(const admin::Outlook& outlook) {
                      {"serving", place.is_serving},
                      {"can_hand_over", place.can_hand_over()},
                      {"handing_over", place.is_handing_over},
-                     {"obstacle", or_null(place.obstacle)}};
+                     {"obstacle", or_null(place.any_obstacle())}};
   }
   return shards;
 }

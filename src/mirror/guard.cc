@@ -42,7 +42,8 @@ bool binds(const Links& links) {
 }
 
 bool names_an_heir(const Custody& key) {
-  return !key.bequest().heir().empty() && key.bequest().bar().empty();
+  return !key.bequest().heir().empty() &&
+         (key.bequest().bar().empty() || key.bequest().bar_ends_with_rejoin());
 }
 
 // How long `holds` has been true, which `since` remembers.
@@ -390,17 +391,20 @@ Links Guard::wanted_links() {
   return links;
 }
 
+bool Guard::has_old_bequest() const {
+  return !registered_.empty() &&
+         key_.value().bequest().SerializeAsString() != events_.bequest().SerializeAsString();
+}
+
 void Guard::change_key() {
   if (is_superseded()) return;
   const Nanos now = env_.clock.steady();
   const Links wanted = wanted_links();
   const bool holds_spent_tails =
       key_.value().trail().earlier_size() > (trail_ ? trail_->earlier_tails() : 0);
-  const bool has_old_bequest = !registered_.empty() && key_.value().bequest().SerializeAsString() !=
-                                                           events_.bequest().SerializeAsString();
   const bool is_settled =
       is_aside_ || (in_doubt_.empty() && !is_displaced_ && wanted == registered_ &&
-                    !holds_spent_tails && !has_old_bequest);
+                    !holds_spent_tails && !has_old_bequest());
   proposed_ = is_settled || is_busy_ || in_doubt_.size() >= kMostInDoubt ? Links{} : wanted;
 
   if (is_busy_ || now < next_call_) return;
@@ -564,16 +568,26 @@ bool Guard::is_too_starved() const {
           !events_.is_held_by_the_link() && std::ranges::any_of(registered_, &Link::keeps_up));
 }
 
+std::string Guard::obstacle_after_a_loss() const {
+  if (const std::string why = why_not_mirrored(); !why.empty()) return "it " + why;
+  return binds(registered_) && !has_old_bequest() ? "" : "its key in etcd is not up to date";
+}
+
 std::string Guard::exposure() const {
+  if (std::string why = why_not_mirrored(); !why.empty()) return why;
+  const std::size_t site_nodes = options_.neighbours.candidates.size();
+  const bool is_short_handed = registered_.size() == 1 && site_nodes > 2;
+  return is_short_handed ? "has one neighbour only, as " + neighbours_.last_failure() : "";
+}
+
+std::string Guard::why_not_mirrored() const {
   const Lsn begin = tails_begin();
   if (!registered_.empty() && count_sound(registered_) == registered_.size() && !behind_until_) {
     if (trail_ && trail_->earlier_tails() > 0 &&
         std::ranges::all_of(registered_, [&](const auto& link) { return link->begin() > begin; })) {
       return "is not mirrored, as no neighbour in reach has its writes from before it started";
     }
-    const std::size_t site_nodes = options_.neighbours.candidates.size();
-    const bool is_short_handed = registered_.size() == 1 && site_nodes > 2;
-    return is_short_handed ? "has one neighbour only, as " + neighbours_.last_failure() : "";
+    return "";
   }
   std::string reason = neighbours_.obstacle();
   if (reason.empty() && behind_until_) {

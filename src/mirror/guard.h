@@ -76,6 +76,7 @@ class Guard {
   bool takes_writes() const { return is_present_ && has_title() && !disk_.holds_writes(); }
   // Why a crash would now stall the recovery point. Empty if it would not.
   std::string exposure() const;
+  std::string obstacle_after_a_loss() const;  // Why the leader could then not act on its bequest.
   // What is wrong with this machine, for the status. Empty if nothing is.
   std::string sickness() const;
   std::optional<HeldTail> tail_on(const std::string& node) const;  // If it follows the journal.
@@ -127,6 +128,8 @@ class Guard {
   void watch_starvation();
   void step_aside_if_stuck();
   Links wanted_links();
+  bool has_old_bequest() const;
+  std::string why_not_mirrored() const;
   void change_key();
   void step_sealing();
   void read();

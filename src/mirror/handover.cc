@@ -1,5 +1,8 @@
 #include "mirror/handover.h"
 
+#include <algorithm>
+#include <ranges>
+
 #include "base/rules.h"
 #include "mirror/lease.h"
 #include "ship/layout.h"
@@ -17,17 +20,42 @@ std::uint32_t unasked_in_a_row(const wire::Owner& owner, Nanos wall_time) {
   return has_rested ? 0 : owner.unasked_in_a_row();
 }
 
+std::uint64_t sum_of(const google::protobuf::MessageLite& message) {
+  return std::to_underlying(store::checksum_of(message.SerializeAsString()));
+}
+
+// An heir has dropped the volumes that the config has lost since the owner went.
+bool knows_the_volumes(const proto::Readiness& heir, const proto::Bequest& bequest,
+                       const ship::VolumeSizes& configured) {
+  if (heir.layout() == bequest.layout()) return true;
+  std::vector<std::uint64_t> wanted;
+  for (int i = 0; i < std::min(bequest.volumes_size(), bequest.volume_sums_size()); ++i) {
+    if (configured.contains(VolumeId{bequest.volumes(i)})) wanted.push_back(bequest.volume_sums(i));
+  }
+  return !wanted.empty() && std::ranges::is_permutation(wanted, heir.volume_sums());
+}
+
 }  // namespace
 
-std::uint64_t sum_for_heir(const ship::proto::Layout& layout) {
+proto::Bequest sums_for_heir(const ship::proto::Layout& layout) {
+  proto::Bequest sums;
   ship::proto::Layout now = ship::layout_at(layout, Lsn{UINT64_MAX});
-  for (ship::proto::Volume& volume : *now.mutable_volumes()) volume.clear_life();
-  return std::to_underlying(store::checksum_of(now.SerializeAsString()));
+  for (ship::proto::Volume& volume : *now.mutable_volumes()) {
+    volume.clear_life();
+    sums.add_volumes(std::to_underlying(volume_id(volume.name())));
+    sums.add_volume_sums(sum_of(volume));
+  }
+  sums.set_layout(sum_of(now));
+  return sums;
 }
 
 std::string obstacle_to_handover(const Custody& seal, const Estate& estate) {
   const proto::Bequest& bequest = seal.bequest();
-  if (!bequest.bar().empty() && rule_holds("a-bar-stops-a-handover")) return bequest.bar();
+  // A second copy counts as a local copy only once the rejoin has ended.
+  const bool has_bar_ended = bequest.bar_ends_with_rejoin() && !estate.local_copy.empty();
+  if (!bequest.bar().empty() && !has_bar_ended && rule_holds("a-bar-stops-a-handover")) {
+    return bequest.bar();
+  }
   if (estate.local_copy.empty()) return "it has no local copy";
   if (bequest.heir() != estate.local_copy) {
     return estate.local_copy + " was not its local copy when its node went";
@@ -43,7 +71,7 @@ std::string obstacle_to_handover(const Custody& seal, const Estate& estate) {
   if (!estate.heir->problem().empty() && rule_holds("no-handover-to-an-unfit-node")) {
     return fmt::format("{} is unfit to serve: {}", estate.local_copy, estate.heir->problem());
   }
-  return estate.heir->layout() == bequest.layout()
+  return knows_the_volumes(*estate.heir, bequest, estate.configured)
              ? ""
              : "its local copy does not know its volumes as they last were";
 }
@@ -53,7 +81,11 @@ std::string why_not_unasked(const Custody& seal, std::optional<Nanos> move_after
     return "its node was stopped on purpose";
   }
   if (!move_after) return "failover.move_after is \"never\"";
-  if (unasked_in_a_row(seal.owner(), wall_time) < kMostUnaskedInARow ||
+  return why_handovers_rest(seal.owner(), wall_time);
+}
+
+std::string why_handovers_rest(const wire::Owner& owner, Nanos wall_time) {
+  if (unasked_in_a_row(owner, wall_time) < kMostUnaskedInARow ||
       !rule_holds("no-handover-back-and-forth")) {
     return "";
   }

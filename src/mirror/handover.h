@@ -13,15 +13,19 @@
 
 #include "mirror/custody.h"
 #include "mirror/notes.pb.h"
-#include "ship/ship.pb.h"
+#include "ship/protocol.h"
 
 namespace tidemark::mirror {
 
 // An owner that has sealed for a move waits this long, and then serves again.
 inline constexpr Nanos kLongestMove = 8s;
 
-// What an heir must know of the volumes. Their past and their lives are left out.
-std::uint64_t sum_for_heir(const ship::proto::Layout& layout);
+// The one bar whose end the leader can see without the owner.
+inline constexpr const char* kBarUntilRejoin =
+    "the other site has not rejoined since the promotion";
+
+// Only what an heir must know of the volumes. Their past and their lives are left out.
+proto::Bequest sums_for_heir(const ship::proto::Layout& layout);
 
 // What a stand-in has found.
 struct Estate {
@@ -30,11 +34,13 @@ struct Estate {
   std::string why_standby_lacks_it;
   std::string why_local_copy_lacks_it;
   std::optional<proto::Readiness> heir;
+  ship::VolumeSizes configured;
 };
 
 // These give the empty text if there is no such reason.
 std::string obstacle_to_handover(const Custody& seal, const Estate& estate);
 std::string why_not_unasked(const Custody& seal, std::optional<Nanos> move_after, Nanos wall_time);
+std::string why_handovers_rest(const wire::Owner& owner, Nanos wall_time);  // One of those.
 
 // For how long after `seal` was first seen its owner may still answer reads.
 Nanos lease_after(const Custody& seal);

@@ -7,6 +7,7 @@ namespace tidemark::mirror {
 StandIn::StandIn(env::Env env, cut::Cuts& cuts, pace::Client& pacing, const Shard& shard,
                  const KeyState& seal, bool saw_it_made, Callback<> on_end)
     : local_copy_(shard.local_copy),
+      volumes_(shard.terms.volumes),
       end_(Lsn{seal.custody.end()}),
       watch_(
           env, cuts, {shard.terms.shard, seal, shard.peers, saw_it_made},
@@ -50,8 +51,12 @@ std::string StandIn::why_standby_lacks_the_seal() const {
 Estate StandIn::estate() const {
   std::string doubt = watch_.obstacle();
   if (doubt.empty() && !watch_.is_trusted()) doubt = "its peers have yet to vouch for its seal";
-  return {local_copy_, doubt, why_standby_lacks_the_seal(), why_local_copy_is_not_current(),
-          watch_.peers().readiness_of(local_copy_)};
+  return {local_copy_,
+          doubt,
+          why_standby_lacks_the_seal(),
+          why_local_copy_is_not_current(),
+          watch_.peers().readiness_of(local_copy_),
+          volumes_};
 }
 
 }  // namespace tidemark::mirror

@@ -35,6 +35,7 @@ class StandIn {
   std::string why_standby_lacks_the_seal() const;
 
   std::string local_copy_;
+  ship::VolumeSizes volumes_;
   Lsn end_;
   SealWatch watch_;
   Courier to_standby_;

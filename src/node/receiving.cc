@@ -417,7 +417,9 @@ Status Receiving::take_layout(const ship::proto::Layout& theirs) {
 
 mirror::proto::Readiness Receiving::readiness() const {
   mirror::proto::Readiness readiness;
-  readiness.set_layout(mirror::sum_for_heir(copy_.layout()));
+  const mirror::proto::Bequest known = mirror::sums_for_heir(copy_.layout());
+  readiness.set_layout(known.layout());
+  *readiness.mutable_volume_sums() = known.volume_sums();
   if (replica_->is_sick()) readiness.set_problem("its disk is slow, or its processor is starved");
   if (replica_->is_cramped() || store().space_wanted() != 0) {
     readiness.set_problem("its disk has less free space than one journal takes");

@@ -94,15 +94,14 @@ void Serving::follow_second_copies() {
 // An heir would lack what only this disk's state says.
 std::string Serving::bar_to_handover() const {
   if (copy_.is_quiesced()) return "its site is being switched over";
-  if (wire::feeds_second_copies(copy_.record, copy_.node.site)) {
-    return "the other site has not rejoined since the promotion";
-  }
   for (const ship::proto::Volume& volume : state().layout().volumes()) {
     if (ship::is_being_restored(volume)) return "volume " + volume.name() + " is being restored";
     if (!volume.has_whole_from()) return "volume " + volume.name() + " is in its first copy";
   }
   if (std::string doubt = copy_.disk.mender().doubt_of_local_copy(); !doubt.empty()) return doubt;
-  return volumes_->is_changing() || !state().unzeroed().empty() ? "its volumes are changing" : "";
+  if (volumes_->is_changing() || !state().unzeroed().empty()) return "its volumes are changing";
+  // Last, as the leader may lift it.
+  return wire::feeds_second_copies(copy_.record, copy_.node.site) ? mirror::kBarUntilRejoin : "";
 }
 
 // The standby takes nothing from an owner once it has stored an heir, so that one never served.

@@ -160,7 +160,11 @@ void Primary::on_home() {
                                          : sender_ && sender_->is_compared();
           },
           [this] { on_answerable(); }, [this] { set_present(frontend_ && guard_->is_present()); },
-          [this](const mirror::Custody& key) { site_->station().note_key(terms_.shard, key); },
+          [this](const mirror::Custody& key) {
+            has_bequeathed_ |=
+                key.state() == mirror::Custody::MIRRORED && key.bequest().bar_ends_with_rejoin();
+            site_->station().note_key(terms_.shard, key);
+          },
           [this] {
             return sender_ && sender_->awaits_disk() ? std::optional(gate_.answerable())
                                                      : std::nullopt;
@@ -252,7 +256,7 @@ void Primary::set_present(bool is_present) {
 void Primary::set_terms(ship::Terms terms) {
   terms.secret = std::move(terms_.secret);
   terms_ = std::move(terms);
-  if (terms_.layout) layout_sum_ = mirror::sum_for_heir(*terms_.layout);
+  if (terms_.layout) layout_sums_ = mirror::sums_for_heir(*terms_.layout);
   if (guard_) guard_->set_options(guard_options());
   if (sender_) start_sender();
 }

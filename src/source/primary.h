@@ -112,7 +112,8 @@ class Primary {
   std::function<bool(const cut::CompleteCut&)> on_cut_;
   std::vector<std::string> standby_nodes_;
   std::string heir_;  // Its local copy. Empty if it has none.
-  std::uint64_t layout_sum_ = 0;
+  mirror::proto::Bequest layout_sums_;
+  bool has_bequeathed_ = false;  // In this run, with a bar that may end unknown to it.
   std::function<std::string()> bar_;
   mirror::SwitchedGate gate_;
   std::unique_ptr<ship::Outbox> outbox_;

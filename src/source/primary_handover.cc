@@ -9,17 +9,19 @@ constexpr Nanos kLongestLagToMove = 2s;  // Writes pause until the standby has c
 }
 
 mirror::proto::Bequest Primary::bequest() const {
-  mirror::proto::Bequest bequest;
-  if (heir_.empty()) return bequest;
+  if (heir_.empty()) return {};
+  mirror::proto::Bequest bequest = layout_sums_;
   bequest.set_heir(heir_);
   bequest.set_bar(bar_());
-  bequest.set_layout(layout_sum_);
+  // Before the rejoin it asks for no title at a start, so only the word would tell it of an heir.
+  bequest.set_bar_ends_with_rejoin(bequest.bar() == mirror::kBarUntilRejoin &&
+                                   !site_->config().failover.start_unconfirmed);
   return bequest;
 }
 
 std::unique_ptr<mirror::Title> Primary::ask_for_title(Callback<> on_clear) {
   if (std::exchange(is_just_promoted_, false)) return nullptr;
-  if (heir_.empty() || site_->interim().feeds_second_copies()) return nullptr;
+  if (heir_.empty() || (site_->interim().feeds_second_copies() && !has_bequeathed_)) return nullptr;
   const config::Config& config = site_->config();
   const group::Placement placement(config, terms_.epoch, config.shards.at(terms_.shard));
   return std::make_unique<mirror::Title>(
@@ -64,7 +66,12 @@ void Primary::describe_handover(admin::proto::ShardStatus& status) const {
   if (heir_.empty() || !is_present()) return;
   if (is_paused_) site_->interim().describe_local_copy(terms_.shard, "nothing feeds it", status);
   status.mutable_local_copy()->set_is_handing_over(is_handing_over_);
-  if (frontend_) status.mutable_local_copy()->set_obstacle(obstacle_to_handover());
+  if (!frontend_) return;
+  status.mutable_local_copy()->set_obstacle(obstacle_to_handover());
+  const std::string rest =
+      mirror::why_handovers_rest(wire::last_move(terms_.epoch, terms_.shard), env_.clock.wall());
+  status.mutable_local_copy()->set_obstacle_after_a_loss(
+      rest.empty() ? guard_->obstacle_after_a_loss() : rest);
 }
 
 }  // namespace tidemark::source

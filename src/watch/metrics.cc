@@ -104,7 +104,9 @@ void add_shard(Sheet& sheet, const Shard& shard) {
   }
   if (shard.has_local_copy()) {
     add("movable", "Whether it could be handed to its local copy now.",
-        shard.local_copy().obstacle().empty() && !shard.local_copy().is_handing_over());
+        shard.local_copy().obstacle().empty() &&
+            shard.local_copy().obstacle_after_a_loss().empty() &&
+            !shard.local_copy().is_handing_over());
   }
   add("backlog_bytes", "Data that the standby lacks.", shard.backlog_bytes());
   add("shipped_bytes_total", "Data sent, before compression.", shard.shipped_bytes());
