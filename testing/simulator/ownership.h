@@ -66,6 +66,8 @@ class Ownership {
   std::map<InEpoch, Reign> reigns_;      // By part.
   std::map<InEpoch, Nanos> dead_since_;  // By export name.
   std::map<std::string, int> refusals_;  // That each part may still meet.
+  // By shard whose move is still expected: the parts that it was counted for.
+  std::map<std::string, std::set<std::string>> forewarned_;
   std::uint64_t changes_of_owner_ = 0;
   Lifetime lifetime_;
 };
