@@ -35,4 +35,7 @@ Neither was paid at first, since both fall on groups that never restore etcd. Bu
 **Tests.** `StaleSeal.LetsNoCutPassThoughItWasBrokenWhileItsPeersWereDown`, `.IsTrustedOnTheOperatorsWordAfterTheWholeSiteWasDown` and
 `.IsNotFearedWhileTheOtherNodesRestartOneAtATime`.
 
+**Third fix (K20).** `confirm` vouched for two things at once, so an operator who had restored etcd could not start the mail without letting cuts pass a stale seal.
+Seals are now trusted only with `--trust-etcd`. Without it the shards serve, the newest image goes on, and the whole one waits. The first of those tests now confirms the site too.
+
 **Assumed.** A peer that runs also reads etcd while the node serves out of its reach.

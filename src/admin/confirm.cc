@@ -38,7 +38,7 @@ Status check_is_source(Desk& desk, const SiteStatus& status, const Answers& othe
 
 }  // namespace
 
-Status confirm(Desk& desk, const std::string& site, bool is_meant) {
+Status confirm(Desk& desk, const std::string& site, bool is_meant, bool trusts_etcd) {
   const std::string& other = desk.config().other_site(site);
   const Answers theirs = desk.ask(other);
   const Answers ours = desk.ask(site);
@@ -48,12 +48,14 @@ Status confirm(Desk& desk, const std::string& site, bool is_meant) {
       "You vouch that site {1} has not been promoted in place of {0}. If it has, both will take "
       "writes, and those of {0} will be set aside.",
       site, other));
-  if (!status.absent_shards.empty()) {
+  if (trusts_etcd) {
     desk.say(
         fmt::format("You also vouch that the etcd of {} has not been put back from a backup. If it "
                     "has, cuts may "
                     "pass the last writes of a host that is away.",
                     site));
+  } else if (!ours.silent.empty()) {
+    desk.say("The whole image may wait for a host that is away, unless you add --trust-etcd.");
   }
   if (!status.local_copies.empty() && !ours.silent.empty()) {
     const auto silent = std::views::keys(ours.silent);
@@ -72,6 +74,7 @@ Status confirm(Desk& desk, const std::string& site, bool is_meant) {
 
   proto::Request order;
   order.set_confirm(status.epoch.number());
+  order.set_trusts_etcd(trusts_etcd);
   // It is repeated for nodes that are only just starting.
   for (const Nanos deadline = desk.now() + kPatience;; desk.sleep(kPollInterval)) {
     const auto answers = desk.order(site, order);

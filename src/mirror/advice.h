@@ -6,6 +6,6 @@
 namespace tidemark::mirror {
 
 inline constexpr std::string_view kAdviceToConfirm =
-    "if the site's etcd has not been put back from a backup, run `tidemark confirm`";
+    "if the site's etcd has not been put back from a backup, run `tidemark confirm --trust-etcd`";
 
 }  // namespace tidemark::mirror

@@ -35,8 +35,9 @@ void Station::read_first_keys() {
   }));
 }
 
+void Station::take_operators_word() { trusted_until_ = env_.clock.steady() + kWordLasts; }
+
 void Station::trust_seals() {
-  trusted_until_ = env_.clock.steady() + kWordLasts;
   constexpr env::Revision kBeforeAll{-1};
   if (std::exchange(began_at_, kBeforeAll) == kBeforeAll) return;
   lifetime_.renew();

@@ -26,6 +26,7 @@ class Station {
   // The operator says that etcd has not gone backwards, so seals from before this node's start
   // count.
   void trust_seals();
+  void take_operators_word();  // That no other node or site serves in its place.
   bool has_operators_word() const { return env_.clock.steady() < trusted_until_; }  // Of late.
   // Of the same epoch. A warden begins anew, as at a new leader.
   void set_group(Group group);

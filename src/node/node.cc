@@ -456,7 +456,8 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
     } else if (request.has_confirm()) {
       if (source_ && request.confirm() == record().epoch().number()) {
         source_->confirmation().take_operators_word();
-        source_->station().trust_seals();
+        source_->station().take_operators_word();
+        if (request.trusts_etcd()) source_->station().trust_seals();
       }
     } else if (request.has_move()) {
       const Status begun = hand_over(request.move(), admin_.peer(caller).name);

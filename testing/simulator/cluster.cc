@@ -164,6 +164,7 @@ Status Cluster::confirm(const std::string& site) {
   for (int tries = 0; tries < 100; ++tries) {
     admin::proto::Request order;
     order.set_confirm(there.ask(site).highest.epoch().number());
+    order.set_trusts_etcd(true);
     const auto answers = there.order(site, order);
     TRY(answers);
     auto is_running = [this](const auto& entry) { return machine(entry.first).is_running(); };

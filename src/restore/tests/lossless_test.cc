@@ -91,7 +91,8 @@ TEST(Lossless, APlanNamesTheWordThatWouldShipTheSavedWrites) {
   rig.run_for(40s);
   EXPECT_FALSE(rig.await_outcome());
   ASSERT_FALSE(rig.plan().is_empty());
-  EXPECT_THAT(rig.plan().shards.front().loses_because, HasSubstr("`tidemark confirm`"));
+  EXPECT_THAT(rig.plan().shards.front().loses_because,
+              HasSubstr("`tidemark confirm --trust-etcd`"));
   ASSERT_OK(cluster.confirm("east"));
   ASSERT_OK(rig.restore(false));
   expect_nothing_is_lost(rig);

@@ -305,6 +305,8 @@ TEST_F(StaleSeal, LetsNoCutPassThoughItWasBrokenWhileItsPeersWereDown) {
       group.await("a client", [&] { return group.traffic().client("east", shard).is_ready(); }));
   ASSERT_OK(group.save(shard));
   restart_the_site_on(sealed);
+  group.run_for(2s);
+  ASSERT_OK(admin::confirm(desk, "east", true));  // Which says nothing of etcd.
   expect_no_cut_passes_until_it_is_back();
 }
 
@@ -316,9 +318,10 @@ TEST_F(StaleSeal, IsTrustedOnTheOperatorsWordAfterTheWholeSiteWasDown) {
   group.run_for(1s);
   EXPECT_EQ(group.oracle().whole_cut(), stalled);
   EXPECT_GT(group.oracle().committed_cut(), newest);
-  EXPECT_THAT(admin::causes_of(group.fresh_status("east")), HasSubstr("`tidemark confirm`"));
+  EXPECT_THAT(admin::causes_of(group.fresh_status("east")),
+              HasSubstr("`tidemark confirm --trust-etcd`"));
   auto desk = group.desk();
-  ASSERT_OK(admin::confirm(desk, "east", true));
+  ASSERT_OK(admin::confirm(desk, "east", true, true));
   EXPECT_OK(group.await("whole cuts", [&] { return group.oracle().whole_cut() > newest; }, 8s));
 }
 
