@@ -46,8 +46,10 @@ older version is refused for an upgraded host. So is any, for a host that got a 
 `Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` caught that, after it had landed. And in a rolling upgrade `survives_one_loss` was true
 though an old leader would be refused (the tester `break1`). Such a node is now an exposure: `SourceStatus.CallsANodeThatIsTooOldToStandInAnExposure`.
 
-**What a node's key can still do** is in docs/security.md. A stand-in still names the cuts, as any leader does. A returning host does not check the marks of
-what it takes back: after an upgrade or a new key it could not, and would be stranded.
+**What a node's key can still do** is in docs/security.md. A stand-in still names the cuts, as any leader does.
+
+**A returning host (K32)** at first checked no mark of what it took back: after an upgrade or a new key it could not, and would be stranded. The file `vouched` now tells it
+when it can. The mandate in etcd could not, as an intruder can change that. Test: `Homecoming.TakesBackNoRecordThatItDidNotVouchFor`.
 
 ## The config, and `promote`
 

@@ -52,6 +52,10 @@ void Collector::on_message(Neighbour& neighbour, const env::Message& message) {
   if (const auto from = std::exchange(neighbour.asked, std::nullopt)) {
     auto records = records_of(*tail, *from, volumes_);
     if (!records) return hang_up(neighbour, records.error());
+    for (const Record& record : *records) {
+      const Status sound = events_.check ? events_.check(record) : Status{};
+      if (!sound) return hang_up(neighbour, sound.error());
+    }
     return events_.on_records(std::move(*records));
   }
   neighbour.is_lost = !reply->has_tail();

@@ -12,10 +12,11 @@ namespace tidemark::mirror {
 
 class Collector {
  public:
-  // Either may destroy the collector.
+  // The first two may destroy the collector.
   struct Events {
     Callback<> on_change;  // A neighbour has answered, or a fetch has failed.
     Callback<std::vector<Record>> on_records;
+    std::function<Status(const Record&)> check;  // If set. A record that fails it ends the fetch.
   };
 
   Collector(env::Env env, const Custody& custody, ship::VolumeSizes volumes, Events events);

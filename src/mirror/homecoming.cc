@@ -3,6 +3,7 @@
 #include "base/rules.h"
 #include "mirror/trail.h"
 #include "mirror/witnesses.h"
+#include "ship/voucher.h"
 
 namespace tidemark::mirror {
 namespace {
@@ -13,17 +14,16 @@ constexpr Nanos kStandInsTurn = 400ms;
 constexpr Nanos kPatienceWithLostTails = 10s;
 }  // namespace
 
-Homecoming::Homecoming(env::Env env, store::Store& store, ship::Terms terms,
-                       std::vector<std::string> peers, Events events)
+Homecoming::Homecoming(env::Env env, store::Store& store, const std::string& folder,
+                       ship::Terms terms, std::vector<std::string> peers, Events events)
     : env_(env),
       store_(store),
       terms_(std::move(terms)),
       peers_(std::move(peers)),
       events_(std::move(events)),
       key_(env.etcd, key_of(terms_.shard), kVersion),
-      timer_(env.loop.timer([this] { collector_ ? collect() : read(); })) {
-  timer_->set(0ns);
-}
+      timer_(env.loop.timer([this] { collector_ ? collect() : read(); })),
+      last_secret_(env, folder, terms_.secret, [this] { read(); }) {}
 
 bool Homecoming::is_own(const Custody& key) const {
   return wire::same(owner_in(key, terms_.epoch.number()), owner());
@@ -69,9 +69,20 @@ void Homecoming::on_key() {
                           fetched_.assign(std::make_move_iterator(records.begin()),
                                           std::make_move_iterator(records.end()));
                           collect();
-                        }});
+                        },
+                        std::bind_front(&Homecoming::check_is_own, this)});
   if (rule_holds("a-removed-neighbour-is-lost")) collector_->give_up_all_but(peers_);
   collect();
+}
+
+Status Homecoming::check_is_own(const Record& record) const {
+  if (!last_secret_.is_this_one()) return {};
+  const ship::Notary notary(terms_.secret, last_run_);
+  if (record.voucher ==
+      notary.voucher(record.begin, record.kind, record.extent, record.payload, last_run_)) {
+    return {};
+  }
+  return fail("it has records that this node did not write");
 }
 
 // Those that may go on from the end of the disk's last run.
@@ -189,8 +200,7 @@ void Homecoming::claim() {
   if (awaits_accession_) return timer_->set(kRetryDelay);
   const bool stays_sealed = may_stay_sealed();
   if (stays_sealed && key_.value().state() == Custody::SEALED) {
-    finish();
-    return events_.on_home();
+    return come_home();
   }
   Custody next = alone_after(key_.value(), terms_.epoch.number(), owner());
   if (stays_sealed) {
@@ -209,8 +219,7 @@ void Homecoming::claim() {
     // seal is just as fresh if the leader's swap came first.
     if (key_.is_known() && standing_seal()) return timer_->set(kStandInsTurn);
     if (outcome != wire::Swap::kDone) return on_key();
-    finish();
-    events_.on_home();
+    come_home();
   });
 }
 
@@ -227,6 +236,12 @@ bool Homecoming::may_stay_sealed() const {
 
 std::optional<env::Entry> Homecoming::standing_seal() const {
   return key_.value().state() == Custody::SEALED ? std::optional(key_.entry()) : std::nullopt;
+}
+
+void Homecoming::come_home() {
+  finish();
+  last_secret_.replace();
+  events_.on_home();
 }
 
 void Homecoming::finish() {

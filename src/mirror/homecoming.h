@@ -21,6 +21,7 @@
 #include <deque>
 
 #include "mirror/collector.h"
+#include "mirror/last_secret.h"
 #include "wire/register.h"
 
 namespace tidemark::mirror {
@@ -41,8 +42,8 @@ class Homecoming {
   };
 
   // `peers` are the site's nodes. A neighbour that is none of them has left with its copy.
-  Homecoming(env::Env env, store::Store& store, ship::Terms terms, std::vector<std::string> peers,
-             Events events);
+  Homecoming(env::Env env, store::Store& store, const std::string& folder, ship::Terms terms,
+             std::vector<std::string> peers, Events events);
 
   void on_store_progress();
   void claim_soon();
@@ -57,6 +58,8 @@ class Homecoming {
   void read();
   void on_key();
   Custody tails_to_collect() const;
+  Status check_is_own(const Record& record) const;
+  void come_home();
   void collect();
   void await_tails();
   void put_back();
@@ -84,6 +87,7 @@ class Homecoming {
   bool awaits_store_ = false;
   bool awaits_accession_ = false;
   std::unique_ptr<env::Timer> timer_;
+  LastSecret last_secret_;
   Lifetime lifetime_;
 };
 

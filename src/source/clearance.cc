@@ -176,7 +176,7 @@ void Clearance::come_home(bool is_new) {
     return serve();
   }
   homecoming_ = std::make_unique<mirror::Homecoming>(
-      env_, store_, options_.terms, site_.nodes,
+      env_, store_, options_.folder, options_.terms, site_.nodes,
       mirror::Homecoming::Events{
           [this] { return peers_.fenced_tails(); }, [this] { return may_unseal(); },
           std::bind_front(&Clearance::has_acceded, this), [this] { on_home(); },

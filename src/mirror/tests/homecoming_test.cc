@@ -1,0 +1,42 @@
+#include <gmock/gmock.h>
+
+#include "mirror/checked_file.h"
+#include "mirror/tail.h"
+#include "mirror/tests/site.h"
+#include "simulator/expect.h"
+#include "wire/pack.h"
+
+namespace tidemark::mirror {
+namespace {
+
+// Doing it twice undoes it.
+void falsify(Site& site, const proto::TailName& name) {
+  site.machine(name.node()).kill();
+  fake::Disk& disk = site.machine(name.node()).disk();
+  const std::string path = fmt::format("/data/tails/{:x}", name.id());
+  proto::Tail tail = Tail::decode(read_file(disk, path, kGiB).value()).value().part({}, UINT64_MAX);
+  for (proto::Run& run : *tail.mutable_runs()) {
+    for (std::uint64_t& voucher : *run.mutable_vouchers()) voucher ^= 1U;
+  }
+  ASSERT_OK(write_file(disk, path, with_checksum(tail.SerializeAsString())));
+  site.hosts().start(name.node());
+  site.run_for(2s);
+}
+
+TEST(Homecoming, TakesBackNoRecordThatItDidNotVouchFor) {
+  Site site(1);
+  ASSERT_OK(site.start_mirrored());
+  const int victim = site.leader() + 1;
+  ASSERT_OK(site.cut_power_in_mid_sync(victim));
+  const Custody seal = site.key(victim);
+  for (const proto::TailName& name : seal.tails()) falsify(site, name);
+  site.hosts().start(host(victim));
+  site.run_for(5s);
+  EXPECT_EQ(site.key(victim).state(), Custody::SEALED);
+  EXPECT_FALSE(site.client(victim).is_ready());
+  falsify(site, seal.tails(1));
+  EXPECT_OK(site.recover());
+}
+
+}  // namespace
+}  // namespace tidemark::mirror
