@@ -174,9 +174,13 @@ Shard merge(const std::vector<Copy>& copies) {
 }
 
 // Of copies with the same image, the greatest is to own the shard.
-std::pair<bool, bool> aptness(const Copy& copy, const std::string& home, const SiteStatus& status) {
+auto aptness(const Copy& copy, const std::string& home, const SiteStatus& status) {
   const bool hangs = status.role == wire::Role::kStandby && copy.shard->disk_hangs();
-  return {!hangs, copy.node == home};
+  // Two may take themselves for its last owner, if the promotion knew nothing of a handover. The
+  // heir's journal goes on from the other's.
+  const bool has_writes =
+      status.role == wire::Role::kDeposed && code_of(*copy.shard) != kSalvageUnready;
+  return std::tuple(!hangs, has_writes ? copy.shard->journaled_bytes() : 0, copy.node == home);
 }
 
 // What becomes of a shard that takes no writes.

@@ -1,7 +1,10 @@
 // A deposed site's other copies may have all that is left of what the failover lost.
+#include "admin/confirm.h"
 #include "history/divergence.h"
+#include "mirror/custody.h"
 #include "node/tests/copies_rig.h"
 #include "rejoin/salvage_reader.h"
+#include "simulator/cluster.h"
 
 namespace tidemark::node {
 namespace {
@@ -49,6 +52,29 @@ TEST_F(DeposedCopies, ALocalCopyThatReturnsAfterTheRejoinSetsItsWritesAside) {
   group.start("east-1");
   run_for(10s);
   EXPECT_TRUE(has_set_aside("east-1", mail));
+}
+
+TEST_F(DeposedCopies, AnHeirThatTheStandbyNeverHeardOfHasTheLastWrites) {
+  start_all();
+  group.machine("east-0").kill();
+  auto is_handed_over = [&] {
+    const env::Entry key = group.world.etcd("east").get(mirror::key_of("s0"));
+    return mirror::parse_key("s0", key).value().custody.state() == mirror::Custody::HANDING_OVER;
+  };
+  ASSERT_TRUE(group.world.run_until(is_handed_over, 30s));
+  group.world.network().partition("east", "west");
+  run_for(3s);
+  admin::Desk desk(group.world.add_operator("in-east", "east").env(), group.file,
+                   simulator::await_in(group.world), [](const std::string&) {});
+  ASSERT_OK(admin::confirm(desk, "east", true));
+  run_for(3s);
+  ASSERT_OK(write("east", "s0.log", mail));
+  ASSERT_OK(promote("west"));
+  group.world.network().heal_all();
+  run_for(8s);
+  group.start("east-0");
+  run_for(8s);
+  EXPECT_EQ(group.look("east").node_of_shard.at("s0"), "east-1");
 }
 
 TEST_F(DeposedCopies, ASwitchoverSetsNothingAside) {
