@@ -1,0 +1,59 @@
+#include "admin/awaited_copies.h"
+
+#include <algorithm>
+
+#include "wire/images.h"
+
+namespace tidemark::admin {
+namespace {
+
+// The latest cut of which the record shows that it had the shard, or else the first.
+std::uint64_t least_image_of(const config::Shard& shard, const wire::SiteRecord& record) {
+  std::uint64_t least = std::max<std::uint64_t>(wire::last_commit_with(record, shard.name), 1);
+  for (const wire::Parting& parting : record.members().partings()) {
+    auto is_listed = [&](const auto& volume) {
+      return wire::lists(parting, volume_id(volume.name));
+    };
+    if (std::ranges::any_of(shard.volumes, is_listed)) {
+      least = std::max(least, parting.cut().number());
+    }
+  }
+  return least;
+}
+
+// None if it has not said: it is away, stopped or starting.
+std::optional<std::uint64_t> image_cut_on(const std::string& node, const std::string& shard,
+                                          const Answers& answers) {
+  if (!answers.nodes.contains(node)) return std::nullopt;
+  if (!is_in_epoch(answers.nodes.at(node), answers)) return 0;
+  for (const proto::ShardStatus& copy : answers.nodes.at(node).shards()) {
+    if (copy.name() != shard) continue;
+    return receives(copy) ? std::optional(copy.image_cut()) : std::nullopt;
+  }
+  return 0;
+}
+
+}  // namespace
+
+std::map<std::string, std::string> awaited_copies(const config::Config& config,
+                                                  const wire::Epoch& epoch,
+                                                  const wire::SiteRecord& record,
+                                                  const Answers& answers,
+                                                  const std::set<std::string>& gone) {
+  std::map<std::string, std::string> awaited;
+  for (const auto& [name, shard] : config.shards) {
+    if (wire::began_with(epoch, name)) continue;
+    std::uint64_t best = 0;
+    std::string silent;
+    for (const std::string& node : config.copies_of(shard, epoch.source_site())) {
+      const auto image = image_cut_on(node, name, answers);
+      best = std::max(best, image.value_or(0));
+      const bool comes_first = silent.empty() || node == shard.home.at(epoch.source_site());
+      if (!image && !gone.contains(node) && comes_first) silent = node;
+    }
+    if (!silent.empty() && best < least_image_of(shard, record)) awaited[name] = silent;
+  }
+  return awaited;
+}
+
+}  // namespace tidemark::admin
