@@ -35,4 +35,9 @@ Result<Answers> Desk::order(const std::string& site, const proto::Request& reque
       [&](auto done) { collect_answers(survey_of(site), request, std::move(done)); });
 }
 
+Status Desk::try_etcd_from(const std::set<std::string>& nodes) {
+  std::optional<EtcdTrial> trial;
+  return await<Status>([&](auto done) { trial.emplace(env_, nodes, std::move(done)); });
+}
+
 }  // namespace tidemark::admin

@@ -26,6 +26,7 @@ class Desk {
   std::string find_source();
   // Fails if a node refuses.
   Result<Answers> order(const std::string& site, const proto::Request& request);
+  Status try_etcd_from(const std::set<std::string>& nodes);  // As EtcdTrial.
 
   env::Env env() const { return env_; }
   const Await& waiter() const { return await_; }

@@ -21,7 +21,9 @@ Status attach(Desk& desk, const std::string& site, const std::vector<std::string
               bool is_confirmed, bool takes_a_mix = false,
               const EndCarryBacks& end_carry_backs = {}, const OnPlan& on_plan = {});
 
-// Returns once the site's record has none of these shards as a member.
-Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint64_t>& shard_ids);
+// Returns once the site's record has none of these shards as a member. It is refused in an epoch
+// after `seen`, if that is given.
+Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint64_t>& shard_ids,
+               const wire::Epoch& seen = {});
 
 }  // namespace tidemark::admin

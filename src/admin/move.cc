@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/orders.h"
+#include "admin/seen.h"
 #include "admin/whereabouts.h"
 #include "wire/owners.h"
 
@@ -53,7 +54,7 @@ class Errand {
       return fail("no node of site {} answers{}", plan_.site, causes_of(status_));
     }
     if (status_.epoch.number() != plan_.epoch) {
-      return fail("the sites have changed roles since this command began");
+      return fail("{}", kRolesHaveChanged);
     }
     places_ = whereabouts_of(desk_.config(), status_, answers_);
     for (Move& move : plan_.moves) {
@@ -64,6 +65,7 @@ class Errand {
 
   Status prepare() {
     TRY(await_readiness());
+    TRY(try_etcd());
     // An engine that has lost a volume already could not stop.
     std::set<std::string> databases, nodes;
     for (const Move& move : plan_.moves) {
@@ -78,7 +80,17 @@ class Errand {
         nodes.insert(place.node);
       }
     }
-    return databases.empty() ? Status{} : events_.stop_engines(databases, nodes);
+    if (databases.empty()) return {};
+    TRY(events_.stop_engines(databases, nodes));
+    return try_etcd();
+  }
+
+  Status try_etcd() {
+    std::set<std::string> nodes;
+    for (const Move& move : plan_.moves) {
+      if (place_of(move).is_serving && !has_begun(move)) nodes.insert({move.from, move.to});
+    }
+    return desk_.try_etcd_from(nodes);
   }
 
   Status await_readiness() {
@@ -109,7 +121,7 @@ class Errand {
   }
 
   Status order() {
-    proto::Request request;
+    proto::Request request = planned_in(status_.epoch);
     for (const Move& move : plan_.moves) {
       if (has_begun(move)) continue;
       wire::Owner& next = (*request.mutable_move()->mutable_to())[move.shard];

@@ -25,6 +25,22 @@ void give_order(Survey& survey, const config::Config& config, const std::string&
                   });
 }
 
+EtcdTrial::EtcdTrial(env::Env env, const std::set<std::string>& nodes, Callback<Status> done)
+    : survey_(env, {nodes.begin(), nodes.end()}, wire::SiteRecord{}) {
+  proto::Request order;
+  order.set_try_etcd(true);
+  survey_.ask(order, kOrderPatience, [done = std::move(done)](const Answers& answers) mutable {
+    for (const auto& [node, answer] : answers.nodes) {
+      if (answer.refusal().empty()) continue;
+      return done(
+          fail("the source's etcd takes no write from {}, so its databases could not start "
+               "again: {}",
+               node, answer.refusal()));
+    }
+    done({});
+  });
+}
+
 Status check_upgraded(const Answers& deposed) {
   std::vector<std::string> old;
   for (const auto& [node, answer] : deposed.nodes) {

@@ -11,6 +11,17 @@ void collect_answers(Survey& survey, proto::Request order, Callback<Result<Answe
 void give_order(Survey& survey, const config::Config& config, const std::string& site,
                 proto::Request order, Callback<Result<SiteStatus>> done);
 
+// A shard that has stopped serving needs its site's etcd both to go on and to go back. So ask this
+// of the nodes concerned before anything is stopped.
+class EtcdTrial {
+ public:
+  // `done` may destroy this.
+  EtcdTrial(env::Env env, const std::set<std::string>& nodes, Callback<Status> done);
+
+ private:
+  Survey survey_;
+};
+
 // Ask it before `order_rejoin`: a node of 0.1.0 keeps nothing of what it had when it rejoins.
 Status check_upgraded(const Answers& deposed);
 // Makes a deposed site the standby of the epoch that deposed it. Safe to repeat.

@@ -112,6 +112,7 @@ class Promotion {
   OtherSite other_site_;
   std::optional<wire::CutName> older_image_;  // That is promoted in place of the committed cut.
   std::optional<std::uint64_t> shown_cut_;
+  wire::Epoch shown_epoch_;
   std::map<std::string, std::string> passed_over_;  // Nodes that get no shard, with the reason.
   bool is_confirmed_ = false;
   bool has_entered_ = false;

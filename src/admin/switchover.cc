@@ -4,6 +4,7 @@
 
 #include "admin/consent.h"
 #include "admin/orders.h"
+#include "admin/seen.h"
 #include "base/rules.h"
 #include "config/quantity.h"
 #include "wire/etcd_stall.h"
@@ -23,11 +24,14 @@ bool has_every_volume(const SiteStatus& site) {
          site.coverage.unknown_members.empty();
 }
 
-std::map<std::string, std::uint64_t> ends_of_stopped_journals(const Answers& answers) {
+// A shard that only another run has stopped could be started again by that one's cancellation.
+std::map<std::string, std::uint64_t> ends_of_stopped_journals(const Answers& answers,
+                                                              std::uint64_t stop) {
   std::map<std::string, std::uint64_t> ends;
   for (const auto& [node, answer] : answers.nodes) {
     for (const proto::ShardStatus& shard : answer.shards()) {
       if (shard.phase() != proto::ShardStatus::QUIESCED) continue;
+      if (!shard.stops().empty() && std::ranges::count(shard.stops(), stop) == 0) continue;
       ends[shard.name()] = shard.journaled_bytes();
     }
   }
@@ -65,7 +69,7 @@ void Switchover::look(Callback<const SiteStatus&, const SiteStatus&> then) {
 }
 
 void Switchover::run() {
-  epoch_ = 0;
+  epoch_.Clear();
   last_cut_.reset();
   give_up_at_ = env_.clock.steady() + kDrainLimit;
   await_small_backlog();
@@ -92,7 +96,10 @@ void Switchover::await_small_backlog() {
     if (source.role != wire::Role::kSource || (!source.is_serving && source.quiesced_shards == 0)) {
       return finish(fail("not every shard of site {} is running{}", old_site_, causes_of(source)));
     }
-    epoch_ = source.epoch.number();
+    if (epoch_.number() != 0 && epoch_.number() != source.epoch.number()) {
+      return finish(fail("{}", kRolesHaveChanged));
+    }
+    epoch_ = source.epoch;
     for (const SiteStatus* site : {&source, &standby}) {
       if (has_every_volume(*site)) continue;
       // A first copy cannot end while an earlier run has the writes stopped.
@@ -155,28 +162,42 @@ void Switchover::stop_engines(Callback<Status> done) {
 }
 
 void Switchover::prepare(const SiteStatus& source) {
-  if (events_.stop_engines && !source.fitness.exports_in_use.empty()) {
-    events_.on_step(fmt::format("Stopping the mapped databases at {}", old_site_));
-  }
-  auto go_on = [this, was_stopped = source.quiesced_shards > 0](const Status& ready) {
+  const bool was_stopped = source.quiesced_shards > 0;
+  auto go_on = [this, was_stopped](const Status& ready) {
     if (ready) return quiesce();
     if (was_stopped) return give_up(ready.error().message);
     finish(fail("site {} stays the source, and starts its databases again: {}", old_site_,
                 ready.error().message));
   };
-  stop_engines([this, go_on](const Status& stopped) {
-    stopped ? check_not_cancelled(go_on) : go_on(stopped);
-  });
+  auto check = [this, go_on](const Status& so_far) {
+    so_far ? check_not_cancelled(go_on) : go_on(so_far);
+  };
+  if (source.is_quiesced) return stop_engines(check);
+  try_source_etcd(
+      [=, this, has_clients = !source.fitness.exports_in_use.empty()](const Status& tried) {
+        if (!tried && was_stopped) return give_up(tried.error().message);
+        if (!tried) return finish(fail("nothing was changed: {}", tried.error().message));
+        if (events_.stop_engines && has_clients) {
+          events_.on_step(fmt::format("Stopping the mapped databases at {}", old_site_));
+        }
+        stop_engines([this, check](const Status& stopped) {
+          stopped ? try_source_etcd(check) : check(stopped);
+        });
+      });
+}
+
+void Switchover::try_source_etcd(Callback<Status> done) {
+  trial_.emplace(env_, source_nodes_, std::move(done));
 }
 
 void Switchover::quiesce() {
   events_.on_step(fmt::format("Stopping writes at {}", old_site_));
-  proto::Request order;
+  proto::Request order = planned_in(epoch_);
   order.set_quiesce(true);
+  order.mutable_seen()->add_stops(stop_);
   give_order(source_, config_, old_site_, order, [this](const Result<SiteStatus>& source) {
+    if (source_.highest().epoch().number() != epoch_.number()) return follow_later_epoch();
     if (!source) return call_off(std::unexpected(source.error()));  // The others may have stopped.
-    if (source->role != wire::Role::kSource) return run();
-    epoch_ = source->epoch.number();
     if (!source->is_quiesced) {
       return call_off(fail("not every shard of {} stopped{}", old_site_, causes_of(*source)));
     }
@@ -194,10 +215,11 @@ void Switchover::quiesce() {
 void Switchover::await_last_cut() {
   source_.ask({}, kPatience, [this](const Answers& answers) {
     const SiteStatus source = summarize(config_, old_site_, answers);
-    if (source.epoch.number() != epoch_) return run();  // An earlier run's promotion landed.
+    if (source.epoch.number() != epoch_.number()) return follow_later_epoch();
     if (!last_cut_) {
       last_cut_ = source.drained_from_cut;
-      stopped_at_ = ends_of_stopped_journals(answers);
+      stopped_at_ = ends_of_stopped_journals(answers, stop_);
+      if (stopped_at_.size() < source.quiesced_shards) last_cut_.reset();
     }
     if ((last_cut_ && source.committed_cut >= *last_cut_) || !rule_holds("switchover-drains")) {
       return promote();
@@ -221,7 +243,7 @@ void Switchover::promote() {
   };
   auto confirm = [this](const SiteStatus& standby) {
     if (standby.role == wire::Role::kSource) return false;  // The old source gives it the word.
-    is_overtaken_ = standby.epoch.number() != epoch_;
+    is_overtaken_ = standby.epoch.number() != epoch_.number();
     return !is_overtaken_;
   };
   promotion_ = std::make_unique<Promotion>(
@@ -234,12 +256,8 @@ void Switchover::check_swap(Callback<Status> done) {
   auto ask_source = [this, done = std::move(done)](const Status& uncancelled) mutable {
     if (!uncancelled) return done(uncancelled);
     source_.ask_afresh([this, done = std::move(done)](const Answers& answers) mutable {
-      // An earlier run's swap may have landed.
-      if (answers.highest.epoch().number() != epoch_) {
-        promotion_.reset();
-        return run();
-      }
-      if (ends_of_stopped_journals(answers) == stopped_at_) {
+      if (answers.highest.epoch().number() != epoch_.number()) return follow_later_epoch();
+      if (ends_of_stopped_journals(answers, stop_) == stopped_at_) {
         return check_no_volume_was_added(
             [this, done = std::move(done)](const Status& none) mutable {
               none ? done({}) : give_up(none.error().message);
@@ -250,7 +268,7 @@ void Switchover::check_swap(Callback<Status> done) {
     });
   };
   // A run that only finishes another has nothing to cancel, and its epoch of zero allows no swap.
-  epoch_ == 0 ? ask_source({}) : check_not_cancelled(std::move(ask_source));
+  epoch_.number() == 0 ? ask_source({}) : check_not_cancelled(std::move(ask_source));
 }
 
 // A shard that a reload adds has not been stopped, and its node may be new too.
@@ -271,8 +289,14 @@ void Switchover::check_no_volume_was_added(Callback<Status> done) {
                {.in_all = kPatience, .stall_grace = wire::kStallGrace}, std::move(judge));
 }
 
+// Another run's swap has landed. That run is finished, but no later epoch is ended.
+void Switchover::follow_later_epoch() {
+  promotion_.reset();
+  source_.highest().epoch().source_site() == site_ ? run() : finish(fail("{}", kRolesHaveChanged));
+}
+
 void Switchover::give_up(const std::string& why) {
-  if (is_overtaken_) return finish(fail("the sites have changed roles since this command began"));
+  if (is_overtaken_) return finish(fail("{}", kRolesHaveChanged));
   finish(
       fail("{}\nIf site {} takes no writes now, run this again, or with --cancel", why, old_site_));
 }
@@ -336,6 +360,21 @@ void Switchover::cancel(bool is_forced) {
 }
 
 void Switchover::call_off(const Status& outcome) {
+  source_.ask_afresh([this, outcome](const Answers& answers) {
+    std::set stops{stop_};
+    for (const auto& [node, answer] : answers.nodes) {
+      for (const proto::ShardStatus& shard : answer.shards()) {
+        stops.insert(shard.stops().begin(), shard.stops().end());
+      }
+    }
+    resumption_ = planned_in(answers.highest.epoch());
+    resumption_.set_quiesce(false);
+    resumption_.mutable_seen()->mutable_stops()->Assign(stops.begin(), stops.end());
+    announce_cancellation(outcome);
+  });
+}
+
+void Switchover::announce_cancellation(const Status& outcome) {
   // If the key had moved, another cancellation has just done the same.
   auto on_said = [this, outcome](const auto& said) {
     said ? outrun_swaps(outcome) : resume_unless_promoted(outcome, std::unexpected(said.error()));
@@ -385,14 +424,15 @@ void Switchover::resume_unless_promoted(const Status& outcome,
 }
 
 void Switchover::resume_writes(Status outcome) {
-  proto::Request order;
-  order.set_quiesce(false);
-  give_order(source_, config_, old_site_, order, [this, outcome](const Result<SiteStatus>& source) {
-    if (!source) return finish(std::unexpected(source.error()));
-    if (source->is_serving) events_.on_step(fmt::format("Site {} takes writes again", old_site_));
-    if (source->is_serving || !outcome) return finish(outcome);
-    finish(fail("not every shard of {} takes writes yet{}", old_site_, causes_of(*source)));
-  });
+  give_order(
+      source_, config_, old_site_, resumption_, [this, outcome](const Result<SiteStatus>& source) {
+        if (!source) return finish(std::unexpected(source.error()));
+        if (source->is_serving)
+          events_.on_step(fmt::format("Site {} takes writes again", old_site_));
+        if (source->is_serving) return finish(outcome);
+        finish(fail("{}not every shard of {} takes writes yet{}",
+                    outcome ? "" : outcome.error().message + "\n", old_site_, causes_of(*source)));
+      });
 }
 
 void Switchover::again(Nanos delay, void (Switchover::*step)()) {

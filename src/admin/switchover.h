@@ -8,11 +8,13 @@
 // It may also stall, so each swap of the standby's record is checked after that record was read: no
 // cancellation has begun, and the source stands stopped where it was drained. A cancellation first
 // says that it has begun, and then moves the record's revision, so no checked swap outlives it.
+// It ends only the stops that it saw before that, so none of a run that it has not cancelled.
 #pragma once
 
 #include <set>
 
 #include "admin/checked_etcd.h"
+#include "admin/orders.h"
 #include "admin/promotion.h"
 #include "group/lines.h"
 
@@ -47,17 +49,20 @@ class Switchover {
   void check_not_cancelled(Callback<Status> done);  // A cancellation ends the run instead.
   void stop_engines(Callback<Status> done);
   void prepare(const SiteStatus& source);
+  void try_source_etcd(Callback<Status> done);
   void quiesce();
   void await_last_cut();
   void promote();
   void check_swap(Callback<Status> done);
   void check_no_volume_was_added(Callback<Status> done);
+  void follow_later_epoch();
   void give_up(const std::string& why);
   void hand_over(const wire::Epoch& epoch);
   void rejoin(std::uint64_t epoch);
   void await_standby();
   void await_protection();
   void call_off(const Status& outcome);
+  void announce_cancellation(const Status& outcome);
   void outrun_swaps(const Status& outcome);
   void resume_unless_promoted(const Status& outcome, const Result<site::StoredRecord>& stored);
   void resume_writes(Status outcome);
@@ -74,7 +79,10 @@ class Switchover {
   Survey source_;
   std::set<std::string> source_nodes_;  // That answered the last look.
   group::Lines configs_{env_};
-  std::uint64_t epoch_ = 0;  // That it ends. Zero if it only finishes another run.
+  wire::Epoch epoch_;  // That it ends. Blank if it only finishes another run.
+  std::uint64_t stop_ = env_.clock.wall().count() | 1;
+  proto::Request resumption_;
+  std::optional<EtcdTrial> trial_;
   std::optional<env::Revision> cancellations_;       // As this command began.
   std::optional<std::uint64_t> last_cut_;            // Any cut from this on holds every write
   std::map<std::string, std::uint64_t> stopped_at_;  // up to these ends of the shards' journals.

@@ -140,17 +140,22 @@ Status run_rejoin(const Invocation& invocation, const RejoinOptions& options) {
     std::vector<std::uint64_t> ids;
     for (const std::string& shard : *absent)
       ids.push_back(std::to_underlying(wire::shard_id(shard)));
-    TRY(admin::dismiss(session.desk(), invocation.site, ids));
+    TRY(admin::dismiss(session.desk(), invocation.site, ids, status.epoch));
   }
   if (!stalled.empty()) TRY(admin::detach(session.desk(), stalled, true));
   if (options.no_wait) return {};
 
   LastingObserver lasting(session);
+  const std::uint64_t epoch = status.epoch.number();
   for (int round = 1;; ++round) {
     TRY(lasting.ask_here());
     status = summarize(session.config(), invocation.site,
                        *lasting.observer().observation().here.answers);
     if (status.is_promotable) break;
+    if (status.epoch.number() > epoch) {
+      return fail("the rejoin has ended unfinished: site {} is now the source, of epoch {}",
+                  status.epoch.source_site(), status.epoch.number());
+    }
     if (round % 10 == 0) {
       const bool is_stalled = status.state == admin::State::kStalled;
       fmt::print("Not promotable yet ({}): {} to go. This goes on if you interrupt.{}{}\n",

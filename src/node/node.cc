@@ -9,11 +9,13 @@
 #include "admin/ballot.h"
 #include "admin/coverage.h"
 #include "admin/problem_code.h"
+#include "admin/seen.h"
 #include "admin/survey.h"
 #include "admin/two_images.h"
 #include "base/join.h"
 #include "history/protocol.h"
 #include "site/stored_record.h"
+#include "wire/etcd_stall.h"
 #include "wire/images.h"
 #include "wire/members.h"
 #include "wire/record.h"
@@ -26,6 +28,7 @@ constexpr Nanos kLongestWaitForEtcd = 700ms;  // Less than a command waits for a
 constexpr Nanos kWaitForTheOrder = 9s;  // After a vote without etcd. Commits pause for longer.
 constexpr Nanos kStopRetryDelay = 5ms;
 constexpr std::size_t kMaxEarlyRequests = 1024;
+constexpr const char* kTrialKey = "trial";
 
 }  // namespace
 
@@ -443,6 +446,8 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
   if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) {
     if (!admin_.peer(caller).is_operator) {
       refusal = "only an operator's certificate may give orders";
+    } else if (request.has_try_etcd()) {
+      return try_etcd(caller, request);
     } else if (!membership_) {
       refusal = "replication is off in its config";
     } else if (admin::is_late(request, record(), self_.site)) {
@@ -450,6 +455,8 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
     } else if (request.is_without_etcd() && request.enter().number() > record().epoch().number() &&
                membership_->may_commit_soon()) {
       refusal = "the order came late, and commits may pass its cut: run this again";
+    } else if (const Status same = admin::check_as_seen(request, status({})); !same) {
+      refusal = same.error().message;
     } else if (request.has_freeze()) {
       events_.make_room();
       membership_->freeze_commits();
@@ -468,8 +475,14 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       suspense_->begin(request.propose(), kWaitForTheOrder);
       return vote(caller, request);
     } else {
+      WaitingOrder waiting{caller, request.id()};
+      for (const auto& [name, shard] : shards_) {
+        if (request.has_detach() || (request.has_attach() && !shard->is_serving())) {
+          waiting.passed_over.insert(name);
+        }
+      }
       obey(request, admin_.peer(caller).name);
-      waiting_orders_.push_back({caller, request.id()});
+      waiting_orders_.push_back(std::move(waiting));
       return answer_settled_orders();
     }
   } else if (request.is_without_etcd() && membership_ && !membership_->allow_release()) {
@@ -486,6 +499,20 @@ void Node::vote(wire::CallerId caller, const admin::proto::Request& request) {
     *more.mutable_vote() = std::move(vote);
     answer(caller, request.id(), request.known(), more);
   });
+}
+
+// A swap that finds the key moved has passed etcd's log and its quota all the same.
+void Node::try_etcd(wire::CallerId caller, const admin::proto::Request& request) {
+  using Swapped = std::optional<env::Revision>;
+  wire::read_through_stall<Swapped>(
+      [&etcd = env_.etcd](auto done) {
+        etcd.compare_and_swap(kTrialKey, {}, "-", std::move(done));
+      },
+      lifetime_.guard([this, caller, request](const Result<Swapped>& swapped) {
+        admin::proto::NodeStatus more;
+        if (!swapped) more.set_refusal(swapped.error().message);
+        answer(caller, request.id(), request.known(), more);
+      }));
 }
 
 void Node::obey(const admin::proto::Request& order, const std::string& from) {
@@ -513,7 +540,8 @@ void Node::obey(const admin::proto::Request& order, const std::string& from) {
   }
   if (order.has_quiesce()) {
     env_.log.info("{} orders writes to {}", from, order.quiesce() ? "stop" : "go on");
-    for (auto& [name, shard] : shards_) shard->quiesce(order.quiesce());
+    const std::uint64_t stop = order.seen().stops().empty() ? 0 : order.seen().stops(0);
+    for (auto& [name, shard] : shards_) order.quiesce() ? shard->quiesce(stop) : shard->resume();
     return;
   }
   if (is_stopping_) return;  // Its shards would not store the rejoin that its answer confirmed.
@@ -531,14 +559,14 @@ void Node::obey(const admin::proto::Request& order, const std::string& from) {
   membership_->learn(rejoined);
 }
 
-bool Node::is_settled() const {
-  return std::ranges::all_of(std::views::values(shards_), &Shard::is_settled);
-}
-
 void Node::answer_settled_orders() {
-  if (waiting_orders_.empty() || !is_settled()) return;
-  for (const WaitingOrder& order : std::exchange(waiting_orders_, {})) {
-    answer(order.caller, order.id, record(), {});
+  for (WaitingOrder& order : std::exchange(waiting_orders_, {})) {
+    if (!admin_.has(order.caller)) continue;
+    const bool is_settled = std::ranges::all_of(shards_, [&](const auto& entry) {
+      return entry.second->is_settled() || order.passed_over.contains(entry.first);
+    });
+    is_settled ? answer(order.caller, order.id, record(), {})
+               : waiting_orders_.push_back(std::move(order));
   }
 }
 

@@ -60,6 +60,7 @@ class Node : public nbd::Catalog {
   struct WaitingOrder {
     wire::CallerId caller{};
     std::uint64_t id = 0;
+    std::set<std::string> passed_over;  // Shards that need not settle first.
   };
 
   void make_shards(bool may_block);
@@ -79,12 +80,12 @@ class Node : public nbd::Catalog {
   source::SourceSite& source();
   void on_request(wire::CallerId caller, const admin::proto::Request& request);
   void take_early_requests();
-  bool is_settled() const;
   bool is_alone() const;  // No other node of its site is known to run.
   // With its status, and the fields that `more` has.
   void answer(wire::CallerId caller, std::uint64_t id, const wire::SiteRecord& known,
               const admin::proto::NodeStatus& more);
   void vote(wire::CallerId caller, const admin::proto::Request& request);
+  void try_etcd(wire::CallerId caller, const admin::proto::Request& request);
   void obey(const admin::proto::Request& order, const std::string& from);
   Status hand_over(const admin::proto::Moves& order, const std::string& from);
   void answer_settled_orders();

@@ -1,5 +1,6 @@
 #include "node/serving.h"
 
+#include <algorithm>
 #include <cerrno>
 
 #include "admin/problem_code.h"
@@ -14,6 +15,7 @@ namespace tidemark::node {
 namespace {
 constexpr Nanos kBarTick = 20ms;
 constexpr Nanos kLongestWaitForBar = 5s;
+constexpr int kMostStops = 16;  // A run whose stop is forgotten promotes nothing.
 }  // namespace
 
 Status Serving::follow() {
@@ -193,14 +195,22 @@ void Serving::give_up_as_stranded(const std::string& why) {
   copy_.stop({StopReason::kStranded, state().lost()});
 }
 
-void Serving::quiesce(bool quiesced) {
-  if (is_storing_quiesce_ || quiesced == copy_.is_quiesced()) return;
-  state().set_quiesced_epoch(quiesced ? copy_.epoch() : 0);
-  if (!quiesced) return copy_.change_role({});
+void Serving::resume() {
+  if (!copy_.is_quiesced()) return;
+  state().clear_quiesced_epoch();
+  copy_.change_role({});
+}
+
+void Serving::quiesce(std::uint64_t stop) {
+  auto& stops = *state().mutable_stops();
+  if (!copy_.is_quiesced()) stops.Clear();
+  if (stop != 0 && std::ranges::count(stops, stop) == 0) stops.Add(stop);
+  if (stops.size() > kMostStops) stops.erase(stops.begin());
+  state().set_quiesced_epoch(copy_.epoch());
   if (is_serving()) frontend().close(copy_.why_not_serving());
-  is_storing_quiesce_ = true;
+  ++unstored_stops_;
   copy_.disk.save_state(lifetime_.guard([this] {
-    is_storing_quiesce_ = false;
+    --unstored_stops_;
     bar_timer_ = copy_.env.loop.timer(
         [this, until = copy_.env.clock.steady() + kLongestWaitForBar] { await_bar(until); });
     await_bar(Nanos::max());
@@ -215,7 +225,7 @@ void Serving::await_bar(Nanos until) {
 }
 
 bool Serving::is_settled() const {
-  return !is_storing_quiesce_ && !(bar_timer_ && bar_timer_->is_set()) && is_serving() &&
+  return unstored_stops_ == 0 && !(bar_timer_ && bar_timer_->is_set()) && is_serving() &&
          volumes_->is_settled();
 }
 
@@ -252,7 +262,7 @@ void Serving::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
   primary_->describe(status);
   volumes_->describe(status);
   copy_.disk.history().describe_problems(status);
-  if (copy_.is_quiesced() && !is_storing_quiesce_ && status.phase() == ShardStatus::SERVING) {
+  if (copy_.is_quiesced() && unstored_stops_ == 0 && status.phase() == ShardStatus::SERVING) {
     primary_->may_be_handed_over()
         ? admin::set_problem(status,
                              {admin::Code::kEtcdDown,

@@ -27,7 +27,8 @@ class Serving : public Role {
   ServedVolumes& volumes() { return *volumes_; }
 
   void follow_config() { primary_->follow_config(); }
-  void quiesce(bool quiesced);
+  void quiesce(std::uint64_t stop);  // As in admin.proto, or zero.
+  void resume();
   // As in Primary.
   void note_the_end();
   void shut_down(Callback<> done);
@@ -52,7 +53,7 @@ class Serving : public Role {
 
   std::unique_ptr<source::Primary> primary_;
   std::optional<ServedVolumes> volumes_;  // While there is a primary.
-  bool is_storing_quiesce_ = false;
+  int unstored_stops_ = 0;
   std::unique_ptr<env::Timer> bar_timer_;
   std::unique_ptr<env::Timer> move_timer_;
 };

@@ -294,5 +294,34 @@ TEST(RollbackOverlap, NoRejoinCarriesADatabaseBackOverIt) {
   EXPECT_THAT(to_carry().value(), testing::IsEmpty());
 }
 
+TEST(RollbackOverlap, AnAttachThatWasPlannedBeforeItIsRefused) {
+  Damaged rig(13);
+  ASSERT_OK(rig.prepare());
+  rig.run_for(1s);
+  ASSERT_OK(promote_without_the_database(rig));
+  admin::Desk desk = rig.cluster().desk();
+  auto stall = [&](const auto&) { ASSERT_OK(rig.run("good")); };
+  EXPECT_THAT(refusal_of(admin::attach(desk, "west", {"split"}, true, false, {}, stall)),
+              HasSubstr("has changed since"));
+  EXPECT_FALSE(rig.read("west").has_value());
+  EXPECT_OK(rig.attach());
+}
+
+TEST(RollbackOverlap, APointOfAWithheldMixStaysUnusableAfterTheAttach) {
+  Damaged rig(14, 448 * kKiB, keep_points);
+  ASSERT_OK(rig.prepare());
+  ASSERT_OK(rig.leave_half_done());
+  rig.cluster().oracle().expect_handover(true);
+  ASSERT_OK(rig.promote("west"));
+  rig.run_for(2s);
+  rig.cluster().console("east").begin_rejoin();
+  rig.run_for(15s);
+  const Nanos mixed = rig.cluster().desk().env().clock.wall() - 1s;
+  ASSERT_OK(rig.run("good"));
+  ASSERT_OK(rig.attach());
+  rig.run_for(3s);
+  EXPECT_THAT(refusal_of(rig.run(history::PointName{mixed})), HasSubstr("not protected then"));
+}
+
 }  // namespace
 }  // namespace tidemark::restore

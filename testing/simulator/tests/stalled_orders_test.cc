@@ -19,9 +19,11 @@ class StallingEtcd : public env::Etcd {
   bool stalls_a_read = false;
   bool stalls_a_swap = false;
   int failing_reads = 0;
+  int reads_before_the_stall = 0;
 
   void get(const std::string& key, Callback<Result<env::Entry>> done) override {
     if (failing_reads-- > 0) return done(fail("no answer"));
+    if (reads_before_the_stall-- > 0) return env_.etcd.get(key, std::move(done));
     pass(stalls_a_read,
          [this, key, done = std::move(done)]() mutable { env_.etcd.get(key, std::move(done)); });
   }
@@ -177,6 +179,53 @@ TEST_F(StalledSwitchover, DoesNotPromoteOverWritesThatAnotherRunHasStoppedAgain)
 
   EXPECT_THAT(error_after_waking(west), HasSubstr("has taken no write since"));
   EXPECT_EQ(cluster.oracle().epoch().number(), 1);
+}
+
+// obey-only-as-planned
+TEST_F(StalledSwitchover, IsNotUndercutByACancellationThatBeganBeforeIt) {
+  StallingEtcd slow{cluster.console("west").env()};
+  slow.stalls_a_read = true;
+  slow.reads_before_the_stall = 2;  // So it has moved both keys.
+  admin::Switchover cancellation = make(slow, "west");
+  cancellation.cancel();
+  ASSERT_OK(await_stall(slow));
+  west.stalls_a_swap = true;
+  admin::Switchover later = make(west, "west");
+  later.run();
+  ASSERT_OK(await_stall(west));
+
+  EXPECT_THAT(error_after_waking(slow), HasSubstr("another switchover"));
+  cluster.run_for(1s);
+  EXPECT_TRUE(cluster.fresh_status("east").is_quiesced);
+  outcome.reset();
+  EXPECT_EQ(error_after_waking(west), "");
+  EXPECT_OK(cluster.read_back("west"));
+}
+
+TEST_F(StalledSwitchover, StopsNoWritesOfALaterEpoch) {
+  Callback<Status> stopped;
+  admin::Switchover slow = make(west, "west", [&](const auto&, Callback<Status> done) {
+    stopped ? done({}) : void(stopped = std::move(done));
+  });
+  slow.run();
+  ASSERT_OK(cluster.await("the engines", [&] { return static_cast<bool>(stopped); }));
+  ASSERT_OK(cluster.switch_over("west"));
+  ASSERT_OK(cluster.switch_over("east"));
+  stopped({});
+  EXPECT_THAT(await_error(), HasSubstr("have changed roles"));
+  EXPECT_EQ(cluster.oracle().epoch().number(), 3);
+  EXPECT_TRUE(cluster.fresh_status("east").is_serving);
+}
+
+TEST_F(StalledSwitchover, StopsNothingUnlessEverySourceNodeCouldStartAgain) {
+  cluster.world().etcd("east").faults().unreachable_from = {"east-1"};
+  admin::Switchover blocked = make(west, "west", [](const auto&, Callback<Status> done) {
+    ADD_FAILURE() << "it stopped the engines";
+    done({});
+  });
+  blocked.run();
+  EXPECT_THAT(await_error(), HasSubstr("etcd takes no write"));
+  EXPECT_TRUE(cluster.fresh_status("east").is_serving);
 }
 
 }  // namespace
