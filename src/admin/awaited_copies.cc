@@ -7,20 +7,6 @@
 namespace tidemark::admin {
 namespace {
 
-// The latest cut of which the record shows that it had the shard, or else the first.
-std::uint64_t least_image_of(const config::Shard& shard, const wire::SiteRecord& record) {
-  std::uint64_t least = std::max<std::uint64_t>(wire::last_commit_with(record, shard.name), 1);
-  for (const wire::Parting& parting : record.members().partings()) {
-    auto is_listed = [&](const auto& volume) {
-      return wire::lists(parting, volume_id(volume.name));
-    };
-    if (std::ranges::any_of(shard.volumes, is_listed)) {
-      least = std::max(least, parting.cut().number());
-    }
-  }
-  return least;
-}
-
 // None if it has not said: it is away, stopped or starting.
 std::optional<std::uint64_t> image_cut_on(const std::string& node, const std::string& shard,
                                           const Answers& answers) {
@@ -51,7 +37,8 @@ std::map<std::string, std::string> awaited_copies(const config::Config& config,
       const bool comes_first = silent.empty() || node == shard.home.at(epoch.source_site());
       if (!image && !gone.contains(node) && comes_first) silent = node;
     }
-    if (!silent.empty() && best < least_image_of(shard, record)) awaited[name] = silent;
+    const std::uint64_t last = wire::last_commit_with(record, name);  // 0.2.0 noted none.
+    if (!silent.empty() && (last == 0 || best < last)) awaited[name] = silent;
   }
   return awaited;
 }

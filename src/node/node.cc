@@ -90,6 +90,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
                                  [this] { check_leading(); },
                                  std::bind_front(&EpochGate::judge, &gate_)});
     vigil_.emplace(env, config, name, *membership_);
+    detaches_.emplace(env, config, self_, *membership_);
     suspense_.emplace(env, config, name, *membership_);
     suspense_->begin(voter_->accepted_before_start(), 0ns);
     if (wire::role_of(stored_record_, self_.site) == wire::Role::kStandby) {
@@ -232,6 +233,7 @@ void Node::on_record() {
     source_.reset();
   }
   if (source_) source_->follow(record());
+  if (detaches_) detaches_->on_record();
   // A shard that a later epoch added must not begin in this one. An empty disk has no other shard
   // through which to hear of that epoch.
   const bool is_outdated = !began_empty_ && keeper_.edition().version().epoch() > epoch.number();

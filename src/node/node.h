@@ -14,6 +14,7 @@
 #include "mirror/notebook.h"
 #include "nbd/backend.h"
 #include "node/epoch_gate.h"
+#include "node/forgotten_detaches.h"
 #include "node/lost_time.h"
 #include "node/room_to_keep.h"
 #include "node/shard.h"
@@ -105,6 +106,7 @@ class Node : public nbd::Catalog {
   std::unique_ptr<site::Membership> membership_;   // Null without replication.
   std::optional<admin::Voter> voter_;              // With replication.
   std::optional<Suspense> suspense_;               // With replication.
+  std::optional<ForgottenDetaches> detaches_;      // With replication.
   std::optional<Vigil> vigil_;                     // With replication.
   std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.
   std::optional<source::SourceSite> source_;       // Of that epoch.

@@ -75,6 +75,57 @@ TEST_P(Detach, TheOthersGoOnAndAPromotionWithholdsWholeDatabases) {
   EXPECT_FALSE(group->open("west", "s1.data"));
 }
 
+TEST_P(Detach, ThatStallsLeavesALaterEpochAlone) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_host(false));
+  admin::Desk desk = group->desk();
+  const Status late = admin::detach(desk, {}, true, [this](const auto&) {
+    group->start("east-1");
+    ASSERT_OK(group->await_commit());
+    ASSERT_OK(group->switch_over("west"));
+  });
+  ASSERT_FALSE(late);
+  EXPECT_THAT(late.error().message, HasSubstr("have changed roles"));
+  EXPECT_THAT(group->look("east").coverage.outside_shards, testing::IsEmpty());
+}
+
+TEST_P(Detach, AnAttachThatStallsServesNothingOfALaterEpoch) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_host(true));
+  ASSERT_OK(detach(true));
+  ASSERT_OK(group->await_commit());
+  ASSERT_OK(group->fail_over());
+  admin::Desk desk = group->desk();
+  const Status late = admin::attach(desk, "west", {"s1"}, true, false, {}, [this](const auto&) {
+    ASSERT_OK(group->rejoin_east());
+    ASSERT_OK(group->await_protection("east"));
+    ASSERT_OK(group->switch_over("east"));
+    ASSERT_OK(group->await_protection("west"));
+    ASSERT_OK(group->switch_over("west"));
+  });
+  EXPECT_FALSE(late);
+  EXPECT_FALSE(group->open("west", "s1.log"));
+}
+
+// repeat-a-forgotten-detach
+TEST_P(Detach, OutlastsAnEtcdThatAStaleNodeRefills) {
+  for (const bool is_detached : {true, false}) {
+    ASSERT_NO_FATAL_FAILURE(lose_a_host(false));
+    group->world.machine("west-0").kill();
+    group->world.run_for(10s);
+    if (is_detached) {
+      ASSERT_OK(detach(true));
+      ASSERT_OK(group->await_commit());
+    }
+    group->world.machine("west-1").kill();
+    group->world.run_for(1s);
+    group->world.etcd("west").roll_back({});
+    group->start("west-0");
+    group->world.run_for(20s);
+    const admin::SiteStatus west = group->look("west");
+    EXPECT_EQ(west.coverage.outside_shards.size(), is_detached ? 1 : 0);
+    EXPECT_EQ(west.lag.value_or(1h) < 2s, is_detached);
+  }
+}
+
 TEST_P(Detach, WhatIsWithheldStaysSoThroughAFailback) {
   ASSERT_NO_FATAL_FAILURE(lose_a_host(true));
   ASSERT_OK(detach(true));
