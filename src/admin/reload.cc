@@ -10,6 +10,7 @@
 #include "admin/signed_epoch.h"
 #include "admin/snapshot_losses.h"
 #include "group/lines.h"
+#include "group/stays.h"
 #include "wire/etcd_stall.h"
 #include "wire/members.h"
 
@@ -98,9 +99,15 @@ class Reload {
     epoch_ = highest.epoch().number();
     source_ = highest.epoch().source_site();
     standby_ = config_.other_site(source_);
+    for (const auto& [site, answers] : before_) note_commit(summarize(config_, site, answers));
     if (!before_[source_].nodes.empty()) return {};
     return fail("only the source accepts a config, and no node of site {} answers{}", source_,
                 causes_of(summarize(config_, source_, before_[source_])));
+  }
+
+  void note_commit(const SiteStatus& status) {
+    if (status.epoch.number() != epoch_) return;
+    cut_ = std::max({cut_, status.committed_cut, status.newest ? status.newest->cut : 0});
   }
 
   Result<group::Accepted> read_accepted(env::Etcd& etcd) {
@@ -194,6 +201,8 @@ class Reload {
       removals_.insert(reply.changes().removals().begin(), reply.changes().removals().end());
       removed_.volumes.insert(reply.changes().removed_volumes().begin(),
                               reply.changes().removed_volumes().end());
+      database_of_.insert(reply.changes().database_of().begin(),
+                          reply.changes().database_of().end());
       for (const std::string& shard : reply.changes().removed_shards()) {
         removed_.shards.insert(std::to_underlying(wire::shard_id(shard)));
       }
@@ -293,7 +302,9 @@ class Reload {
   Status await_commit() {
     const Nanos closed_at = desk_.now();
     return await(source_, "commit the last writes to what is removed", [&](const Answers& answers) {
-      const auto lag = summarize(config_, source_, answers).lag;
+      const SiteStatus source = summarize(config_, source_, answers);
+      note_commit(source);
+      const auto& lag = source.lag;
       return lag && *lag < desk_.now() - closed_at - (answers.answered_at - answers.asked_at);
     });
   }
@@ -314,7 +325,9 @@ class Reload {
         earlier.push_back(reply.edition());
       }
     }
-    return group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
+    Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
+    group::note_stays(latest().value_or(Edition{}), database_of_, cut_, edition);
+    return edition;
   }
 
   Result<Edition> accept(env::Etcd& etcd) {
@@ -459,6 +472,8 @@ class Reload {
   std::set<std::string> removals_;
   group::Removals removed_;
   Bytes signed_epoch_;
+  group::DatabaseOf database_of_;  // Of those.
+  std::uint64_t cut_ = 0;          // The last that is known to be committed.
   bool has_lost_to_the_first_ = false;
 };
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "admin/promotion.h"
+#include "admin/removed_since.h"
 #include "cli/command.h"
 #include "cli/drill_command.h"
 #include "cli/output.h"
@@ -143,6 +144,22 @@ Status rehearse(Session& session, const PromoteOptions& options) {
   return {};
 }
 
+// What is left of a database is no whole image of it.
+Status add_diminished_databases(Session& session, history::Reservation& past) {
+  const auto removed = admin::removed_since(session.desk(), session.site(), past.point.epoch(),
+                                            past.point.cut().number());
+  TRY(removed);
+  for (const auto& [gone, database] : *removed) {
+    fmt::print("Database {} then had volume {}, which has been removed since.\n", database, gone);
+    for (const auto& [name, shard] : session.config().shards) {
+      for (const config::Volume& volume : shard.volumes) {
+        if (volume.database == database) past.lacking_volumes.insert(volume.name);
+      }
+    }
+  }
+  return {};
+}
+
 Status promote(const Invocation& invocation, const PromoteOptions& options) {
   const auto opened = Session::open(invocation);
   TRY(opened);
@@ -152,10 +169,11 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
       return fail("site {} has no node \"{}\"", invocation.site, node);
     }
   }
-  const auto past = options.at ? reserve_point(session, *options.at, options.yes,
-                                               [&] { return rehearse(session, options); })
-                               : history::Reservation{};
+  auto past = options.at ? reserve_point(session, *options.at, options.yes,
+                                         [&] { return rehearse(session, options); })
+                         : history::Reservation{};
   TRY(past);
+  if (past->point.has_cut()) TRY(add_diminished_databases(session, *past));
   const admin::PromotionOptions wanted{.site = invocation.site,
                                        .by = invocation.person(),
                                        .image = options.image,

@@ -134,6 +134,12 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
                                            change->removed_shards.end());
   changes.mutable_removed_volumes()->Assign(change->removed_volumes.begin(),
                                             change->removed_volumes.end());
+  for (const auto& [shard_name, shard] : document_.config.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      if (std::ranges::count(change->removed_volumes, volume.name) == 0) continue;
+      (*changes.mutable_database_of())[volume.name] = volume.database;
+    }
+  }
   changes.set_removes_from_a_shard(change->removes_from_a_shard);
   for (const auto& [other, unused] : config_.nodes) {
     if (next.config.nodes.contains(other)) continue;

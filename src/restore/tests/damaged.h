@@ -73,7 +73,7 @@ class Damaged : public Rig {
       return Status{};
     };
     meter = {.rate = rate};
-    return roll_back(desk, {cluster().source(), {"split"}, to, age},
+    return roll_back(desk, {cluster().source(), {"split"}, to, age, without_volumes},
                      {confirm, [this](const auto&) { return stop_engines(); }, [] {}}, meter);
   }
   Status run(const Target& to) {
@@ -154,6 +154,7 @@ class Damaged : public Rig {
   Meter meter;
   std::uint64_t rate = 0;
   std::optional<Nanos> age;
+  std::set<std::string> without_volumes;
   std::function<Status()> stop_engines = [] { return Status{}; };
 };
 

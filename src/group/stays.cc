@@ -1,0 +1,47 @@
+#include "group/stays.h"
+
+#include "base/rules.h"
+
+namespace tidemark::group {
+
+void note_stays(const Edition& before, const DatabaseOf& removed, std::uint64_t cut,
+                Edition& next) {
+  Edition::Moment now;
+  now.set_epoch(next.version().epoch());
+  now.set_cut(cut);
+  std::set<std::string_view> present;
+  for (const Edition::Birth& birth : before.births()) {
+    if (!birth.is_removed()) present.insert(birth.volume());
+  }
+  for (Edition::Birth& birth : *next.mutable_births()) {
+    auto& stays = *birth.mutable_stays();
+    const bool is_open = !stays.empty() && !stays.rbegin()->has_until();
+    if (const auto gone = removed.find(birth.volume()); gone != removed.end()) {
+      if (!is_open && !stays.empty()) continue;  // Only a node that was away still had it.
+      Edition::Stay& stay = is_open ? *stays.rbegin() : *stays.Add();
+      *stay.mutable_until() = now;
+      stay.set_database(gone->second);
+    } else if (!birth.is_removed() && !is_open && is_accepted(before.version()) &&
+               !present.contains(birth.volume())) {
+      *stays.Add()->mutable_from() = now;
+    }
+  }
+}
+
+DatabaseOf removed_since(const Edition& edition, std::uint64_t epoch, std::uint64_t cut) {
+  auto precedes_it = [&](const Edition::Moment& moment) {
+    return std::pair(moment.epoch(), moment.cut()) < std::pair(epoch, cut);
+  };
+  DatabaseOf removed;
+  for (const Edition::Birth& birth : edition.births()) {
+    for (const Edition::Stay& stay : birth.stays()) {
+      if (stay.has_until() && precedes_it(stay.from()) && !precedes_it(stay.until()) &&
+          rule_holds("a-removal-has-a-position")) {
+        removed[birth.volume()] = stay.database();
+      }
+    }
+  }
+  return removed;
+}
+
+}  // namespace tidemark::group

@@ -1,0 +1,19 @@
+// Gives each volume's coming and going a place among the cuts. A point of the history from between
+// the two lacks that volume for good, and so is no whole image of its database. No I/O.
+#pragma once
+
+#include <map>
+
+#include "group/edition.h"
+
+namespace tidemark::group {
+
+using DatabaseOf = std::map<std::string, std::string>;  // By volume.
+
+// Notes in `next` what it adds to `before`, and what it removes, after `cut` of its own epoch. Call
+// it before the edition is signed.
+void note_stays(const Edition& before, const DatabaseOf& removed, std::uint64_t cut, Edition& next);
+// The volumes that the group had at that cut, and has lost since.
+DatabaseOf removed_since(const Edition& edition, std::uint64_t epoch, std::uint64_t cut);
+
+}  // namespace tidemark::group
