@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "history/window.h"
+#include "restore/split_rollback.h"
 
 namespace tidemark::restore {
 namespace {
@@ -31,7 +32,13 @@ Status take_begun(const config::Config& config, const RollbackOrder& order, cons
       if (snapshot.about.id() != id) continue;
       plan.target_site = site;
       plan.target = snapshot;
-      return snapshot.check_readable(config, order.databases);
+      // A shard that has finished no longer keeps it from expiring.
+      for (const RollbackPart& part : plan.parts) {
+        auto is_there = [&](const auto& volume) { return finished_at(plan, part, volume) == id; };
+        if (std::ranges::all_of(part.volumes, is_there))
+          plan.target.lacking_shards.erase(part.shard);
+      }
+      return plan.target.check_readable(config, order.databases);
     }
   }
   return fail("no copy that answers has the snapshot {} that the rollback began with", name);
@@ -235,6 +242,21 @@ Undoing find_undoing(admin::Desk& desk, const Lists& lists, RollbackPlan& plan) 
   return undoing;
 }
 
+void add_earlier_ends(const Lists& lists, RollbackPlan& plan) {
+  std::set<std::uint64_t> ids;
+  for (const ship::Rollback& begun : std::views::values(plan.interrupted)) {
+    ids.insert({begun.to_id(), begun.undo_id()});
+  }
+  for (const RollbackPart& part : plan.parts) {
+    for (const config::Volume& volume : part.volumes) ids.insert(finished_at(plan, part, volume));
+  }
+  ids.erase(plan.target.about.id());
+  for (const SnapshotList& list : std::views::values(lists)) {
+    std::ranges::copy_if(list.snapshots, std::back_inserter(plan.earlier_ends),
+                         [&](const SnapshotStatus& one) { return ids.contains(one.about.id()); });
+  }
+}
+
 }  // namespace
 
 Result<Undoing> find_snapshots(admin::Desk& desk, const RollbackOrder& order, RollbackPlan& plan) {
@@ -247,6 +269,7 @@ Result<Undoing> find_snapshots(admin::Desk& desk, const RollbackOrder& order, Ro
   TRY(name != nullptr ? take_named(desk.config(), order, lists, *name, plan)
                       : take_point(desk, order, lists, plan));
   Undoing undoing = find_undoing(desk, lists, plan);
+  add_earlier_ends(lists, plan);
   for (const auto& [database, undo] : undoing) plan.undo[database] = undo.about.name();
   const std::string fresh = name_for(desk, ship::kUndoSuffix);
   for (const std::string& database : plan.whole) plan.undo[database] = fresh;
