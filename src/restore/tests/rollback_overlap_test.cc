@@ -45,6 +45,31 @@ Status promote_without_the_database(Damaged& rig) {
   return rig.read("west") ? fail("it is served") : Status{};
 }
 
+Status halt_all(Damaged& rig, SourceLine& line) {
+  proto::Request request;
+  request.mutable_halt()->set_epoch(1);
+  const auto told = rig.cluster().desk().await<Result<proto::Reply>>(
+      [&](const auto& done) { line.ask({}, {}, done); });
+  *request.mutable_halt()->mutable_volumes() = told.value().standing().layout().volumes();
+  return rig.order(line, request);
+}
+
+// Both would use the front end, which is gone by then.
+TEST(RollbackOverlap, ANodeThatStopsTakesNoFurtherOrderOfItsCommand) {
+  Damaged rig(15);
+  ASSERT_OK(rig.prepare());
+  ASSERT_OK(rig.leave_half_done());
+  SourceLine line(rig.cluster().console("east").env(), "s2", "east-2");
+  ASSERT_OK(halt_all(rig, line));
+  rig.cluster().world().etcd("east").faults().unreachable_from = {"east-2"};
+  rig.hosts().node("east-2")->shut_down([] {});
+  proto::Request request;
+  request.mutable_carry()->add_volumes("s2.data");
+  EXPECT_THAT(refusal_of(rig.order(line, request)), HasSubstr("has changed"));
+  request.mutable_abandon()->add_volumes("s2.data");
+  EXPECT_THAT(refusal_of(rig.order(line, request)), HasSubstr("has changed"));
+}
+
 TEST(RollbackOverlap, WhatWasWrittenToAGrownPartCountsAndNeedsRoom) {
   Damaged rig(1);
   ASSERT_OK(rig.prepare());
@@ -217,12 +242,7 @@ TEST(RollbackOverlap, ARefusalLeavesAVolumeInItsFirstCopyWorking) {
   ASSERT_FALSE(is_protected());
   {
     SourceLine line(rig.cluster().console("east").env(), "s2", "east-2");
-    proto::Request request;
-    request.mutable_halt()->set_epoch(1);
-    const auto told = rig.cluster().desk().await<Result<proto::Reply>>(
-        [&](const auto& done) { line.ask({}, {}, done); });
-    *request.mutable_halt()->mutable_volumes() = told.value().standing().layout().volumes();
-    ASSERT_OK(rig.order(line, request));
+    ASSERT_OK(halt_all(rig, line));
   }
   rig.run_for(100ms);
   ASSERT_OK(rig.write("s2.index", 0, 4 * kKiB));
