@@ -98,5 +98,5 @@ def test_a_reload_seeds_them_under_load_and_the_next_source_keeps_them(lab: Lab)
     file = lab.volume_file(await_current(lab, "west", "mbx000"), "mbx000", volume)
     wait_until(lambda: file.read_bytes().startswith(b"w" * 4096), "west's copy to take a write")
     lab.config.write_text(with_one)
-    lab.tidemark("reload", site="west")
+    lab.tidemark("reload", site="west", yes=True)
     assert lab.status("west")["local_copies"] == {}

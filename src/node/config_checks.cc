@@ -13,6 +13,7 @@
 #include "node/found_data.h"
 #include "node/shard_disk.h"
 #include "node/stored_shards.h"
+#include "wire/members.h"
 #include "wire/owners.h"
 #include "wire/record.h"
 
@@ -202,8 +203,11 @@ Status check_harmless(const config::Config& running, const config::Config& next,
     }
     const config::Shard& then = next.shards.at(name);
     const bool leaves_home = owner == shard.home.at(self.site) && owner != then.home.at(self.site);
-    if (owner_in(next, name) != owner || (leaves_home && !is_accepted) ||
-        (owner == node && !next.has_copy_on(name, self))) {
+    const bool loses_it =
+        !next.nodes.contains(owner) || !next.has_copy_on(name, next.nodes.at(owner));
+    // The owner may be stopped, so all nodes judge for it until the config is accepted.
+    const bool judges = owner == node || (!is_accepted && running.nodes.contains(owner));
+    if (owner_in(next, name) != owner || (leaves_home && !is_accepted) || (loses_it && judges)) {
       return fail("shard {} has its data on {}, which the new config would not give it{}", name,
                   owner,
                   running.source_copies > 1 && owner != shard.home.at(self.site)
@@ -272,6 +276,27 @@ std::set<std::string> superseded_volumes(const config::Config& running, const co
     }
   }
   return superseded;
+}
+
+Status check_returning_shards(env::Disk& disk, const config::Config& running,
+                              const config::Config& next, const group::proto::Edition& held,
+                              const wire::Epoch& epoch, const std::string& node) {
+  const bool has_removed_any = std::ranges::any_of(
+      held.births(), [&](const auto& birth) { return birth.stamp() >> 32U == epoch.number(); });
+  for (const auto& [name, shard] : next.shards) {
+    const std::uint64_t id = std::to_underlying(wire::shard_id(name));
+    if (!has_removed_any || std::ranges::count(held.retired(), id) == 0) continue;
+    const std::string& owner = group::Placement(next, epoch, shard).owner();
+    if (owner != node) continue;
+    const auto stored = read_every_stored_shard(disk, running.nodes.at(node));
+    TRY(stored);
+    if (stored->contains(name) && stored->at(name).state.served_epoch() == epoch.number()) continue;
+    return fail(
+        "the group remembers an earlier shard {}, so {} would pass for a lost disk: give the new "
+        "one another name",
+        name, owner);
+  }
+  return {};
 }
 
 Status check_new_files(env::Disk& disk, const config::Config& running, const config::Config& next,

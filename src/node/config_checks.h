@@ -52,4 +52,10 @@ Status check_new_files(env::Disk& disk, const config::Config& running, const con
 Status make_room(env::Disk& disk, const config::Config& running, const config::Config& next,
                  const std::string& node, bool is_dry_run);
 
+// Blocks. For the rest of an epoch, both sites hold a removed shard's writes against any other disk
+// that would serve under its name.
+Status check_returning_shards(env::Disk& disk, const config::Config& running,
+                              const config::Config& next, const group::proto::Edition& held,
+                              const wire::Epoch& epoch, const std::string& node);
+
 }  // namespace tidemark::node

@@ -141,10 +141,15 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
     }
   }
   changes.set_removes_from_a_shard(change->removes_from_a_shard);
-  for (const auto& [other, unused] : config_.nodes) {
-    if (next.config.nodes.contains(other)) continue;
-    changes.add_removals(fmt::format(
-        "take your word that {} is off: if it is only out of reach, it may serve on", other));
+  for (const auto& [other, entry] : document_.config.nodes) {
+    if (!next.config.nodes.contains(other)) {
+      changes.add_removals(fmt::format(
+          "take your word that {} is off: if it is only out of reach, it may serve on", other));
+    } else if (other != name() && next.config.nodes.at(other).address != entry.address &&
+               node_->membership()->knows_to_be_running(other)) {
+      changes.add_removals(
+          fmt::format("cut off {}, which runs, until it is started at its new address", other));
+    }
   }
   add_copies_given_up(config_, next.config, node_->record(), changes);
   add_local_copies_given_up(config_, next.config, node_->record().epoch(), changes);
@@ -167,7 +172,9 @@ Result<Host::DiskJob> Host::check(config::Config& next, bool is_dry_run) const {
   const bool receives =
       wire::role_of(node_->record(), config_.nodes.at(name()).site) != wire::Role::kSource;
   return [&disk = env_.disk, running = config_, next, node = name(), is_dry_run, receives,
-          epoch = node_->record().epoch(), known = unfit_, prepared = prepared_]() -> Status {
+          epoch = node_->record().epoch(), known = unfit_, prepared = prepared_,
+          held = keeper_.edition()]() -> Status {
+    if (is_dry_run) TRY(check_returning_shards(disk, running, next, held, epoch, node));
     const UnfitVolumes unfit = find_unfit(disk, &running, next, node);
     for (const UnfitVolume& volume : unfit) {
       if (is_dry_run && std::ranges::count(known, volume) == 0) return fail("{}", volume.problem);

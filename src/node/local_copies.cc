@@ -79,7 +79,7 @@ Status check_far_file(env::Disk& disk, const config::Node& self, const wire::Epo
 void add_local_copies(const config::Config& running, const config::Config& next,
                       const wire::Epoch& epoch, group::proto::Changes& changes) {
   if (next.source_copies < running.source_copies) {
-    changes.add_changes(
+    changes.add_removals(
         "stop feeding the local copies; their files stay, for when the site is the standby");
   }
   for (const FarFile& file : far_files(running, next, epoch)) {

@@ -1,0 +1,60 @@
+"""A reload is judged by where the shards are now, and asks before it gives anything up."""
+
+from drills import write_and_replicate
+from harness import Lab, wait_until
+from steps import LOCAL_COPIES, MAIL, edit, remove_table, small_lab, without_database
+
+BOX = '\n[[shards.{}.volumes]]\nname = "box"\nsize = "2MiB"\n'
+
+
+def add_shard(lab: Lab, name: str) -> None:
+    with lab.config.open("a") as config:
+        config.write(f'\n[shards.{name}]\nhome = {{ east = "east-0", west = "west-1" }}\n'
+                     + BOX.format(name))
+
+
+def refusal(lab: Lab, *flags: str) -> str:
+    reloaded = lab.tidemark("reload", *flags, site="east", check=False)
+    assert reloaded.returncode != 0 and "nothing was changed" in reloaded.stderr
+    return str(reloaded.stderr)
+
+
+def test_a_reload_does_not_remove_the_host_of_a_moved_shard(lab: Lab) -> None:
+    small_lab(lab, hosts=4, set="replication.source_copies=2")
+    lab.wait_until_movable()
+    lab.tidemark("move", "east-0", site="east", yes=True)
+    lab.wait_until_movable()
+    lab.stop("east-1")
+    without_database(lab, "db001")
+    remove_table(lab, "shards.mbx001")
+    remove_table(lab, "nodes.east-1")
+    assert "mbx000" in refusal(lab, "--yes")
+
+
+def test_a_removed_shards_name_is_not_given_to_another_host(lab: Lab) -> None:
+    small_lab(lab, set="replication.source_copies=2")
+    write_and_replicate(lab, MAIL, volume="db001.data")
+    lab.wait_until_movable()
+    without_database(lab, "db001")
+    remove_table(lab, "shards.mbx001")
+    wait_until(lambda: lab.tidemark("reload", site="east", yes=True), "the client to be gone")
+    lab.wait_until_replicated()
+    add_shard(lab, "mbx001")
+    assert "another name" in refusal(lab)
+    edit(lab, "mbx001", "other")
+    lab.tidemark("reload", site="east")
+    wait_until(lambda: lab.connect("east", "box"), "the new volume")
+
+
+def test_giving_up_the_local_copies_needs_yes(lab: Lab) -> None:
+    small_lab(lab, set=LOCAL_COPIES)
+    lab.wait_until_movable()
+    edit(lab, r"source_copies = .*\n", "")
+    assert "--yes" in refusal(lab)
+
+
+def test_a_running_node_does_not_get_a_new_address_unasked(lab: Lab) -> None:
+    small_lab(lab)
+    host = lab.members()["east-1"]["address"]
+    edit(lab, f"{host}:7400", f"{host}:7410")
+    assert "--yes" in refusal(lab)
