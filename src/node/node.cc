@@ -30,6 +30,10 @@ constexpr Nanos kStopRetryDelay = 5ms;
 constexpr std::size_t kMaxEarlyRequests = 1024;
 constexpr const char* kTrialKey = "trial";
 
+auto commit_of(const wire::SiteRecord& record) {
+  return std::pair(record.epoch().number(), record.committed().number());
+}
+
 }  // namespace
 
 Node::Node(env::Env env, const config::Config& config, const std::string& name,
@@ -234,6 +238,8 @@ void Node::on_record() {
   }
   if (source_) source_->follow(record());
   if (detaches_) detaches_->on_record();
+  if (!first_commit_ && membership_ && membership_->is_informed())
+    first_commit_ = commit_of(record());
   // A shard that a later epoch added must not begin in this one. An empty disk has no other shard
   // through which to hear of that epoch.
   const bool is_outdated = !began_empty_ && keeper_.edition().version().epoch() > epoch.number();
@@ -409,6 +415,8 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
     admin::set_problem(status, {admin::Code::kNoLeader, membership_->problem()});
     if (!doubt.empty()) admin::set_problem(status, {admin::Code::kPromotionUnfinished, doubt});
     status.set_has_only_its_disk(membership_->has_only_its_disk());
+    status.set_has_seen_no_commit(wire::role_of(record(), self_.site) == wire::Role::kStandby &&
+                                  (!first_commit_ || first_commit_ == commit_of(record())));
   }
   if (source_) source_->describe(status);
   // Otherwise the site's figure rests on a second host.
