@@ -1,8 +1,10 @@
 """A reload is judged by where the shards are now, and asks before it gives anything up."""
 
-from drills import write_and_replicate
-from harness import Lab, wait_until
-from steps import LOCAL_COPIES, MAIL, edit, remove_table, small_lab, without_database
+import json
+
+from drills import next_point, write_and_replicate
+from harness import Lab, run, wait_until
+from steps import HISTORY, LOCAL_COPIES, MAIL, edit, remove_table, small_lab, without_database
 
 BOX = '\n[[shards.{}.volumes]]\nname = "box"\nsize = "2MiB"\n'
 
@@ -11,6 +13,10 @@ def add_shard(lab: Lab, name: str) -> None:
     with lab.config.open("a") as config:
         config.write(f'\n[shards.{name}]\nhome = {{ east = "east-0", west = "west-1" }}\n'
                      + BOX.format(name))
+
+
+def await_export(lab: Lab, volume: str) -> None:
+    wait_until(lambda: run("nbdinfo", "--size", lab.exports("east").get(volume)), volume)
 
 
 def refusal(lab: Lab, *flags: str) -> str:
@@ -43,7 +49,7 @@ def test_a_removed_shards_name_is_not_given_to_another_host(lab: Lab) -> None:
     assert "another name" in refusal(lab)
     edit(lab, "mbx001", "other")
     lab.tidemark("reload", site="east")
-    wait_until(lambda: lab.connect("east", "box"), "the new volume")
+    await_export(lab, "box")
 
 
 def test_giving_up_the_local_copies_needs_yes(lab: Lab) -> None:
@@ -58,3 +64,13 @@ def test_a_running_node_does_not_get_a_new_address_unasked(lab: Lab) -> None:
     host = lab.members()["east-1"]["address"]
     edit(lab, f"{host}:7400", f"{host}:7410")
     assert "--yes" in refusal(lab)
+
+
+def test_a_point_that_has_lost_a_volume_is_withheld(lab: Lab) -> None:
+    small_lab(lab, hosts=2, set=HISTORY)
+    point = next_point(lab)
+    edit(lab, r'\[\[shards\.\w+\.volumes\]\]\nname = "db000.log"\nsize = "\w+"\n', "")
+    lab.tidemark("reload", site="east", yes=True)
+    lab.wait_until_replicated()
+    promoted = json.loads(lab.promote(at=point, json=True).stdout)
+    assert promoted["withheld_volumes"] == ["db000.data"]

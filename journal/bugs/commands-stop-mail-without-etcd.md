@@ -9,6 +9,12 @@ lost.
 **Cause.** By reading: none of them asks whether the source's etcd takes writes before it stops serving. Both going on and going back then need that
 etcd.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** Each command has the nodes concerned write to their etcd, before the engines stop and again before a shard does. If one cannot, nothing is changed.
 
-**Test.** `test_a_command_that_etcd_blocks_stops_no_database`, expected to fail.
+**Rejected.** Going by `status`: it is seconds late, and takes the best account, so it hides one node that is cut off. A write by the command itself has that second fault too.
+
+**Cost.** Two writes to etcd for each node. A switchover makes the second while its engines stand still.
+
+**Left.** If etcd fails after that, the shards that have stopped wait for it, as at any start.
+
+**Tests.** `test_a_command_that_etcd_blocks_stops_no_database`, and `StalledSwitchover.StopsNothingUnlessEverySourceNodeCouldStartAgain`.

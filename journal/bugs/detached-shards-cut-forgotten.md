@@ -12,6 +12,6 @@ The promotion and the standby's testimony both ask `wire::last_commit_with`.
 
 **Cost.** After such a promotion, the withheld shard waits for its better copy, or for a `restore` on an empty disk there.
 
-**Left.** A shard that 0.2.0 detached has no such note.
+**Upgrade.** A shard that 0.2.0 detached has no such note. That is taken for "unknown", so it waits for a silent copy whatever the other has (`AwaitedCopies.*`).
 
 **Tests.** `tests/test_detached_images.py`.

@@ -18,6 +18,11 @@ shard are heard: such a node may have voted for a promotion that only others ent
 
 **Cost.** After etcd was emptied while one of two standby nodes is away, `promote` needs `--without-node`.
 
-**Left.** A backup of etcd from after the answering nodes went down, and before the promotion, looks like an etcd that lost nothing. It is in [the list](open.md).
+**A backup.** One from after the answering nodes went down, and before the promotion, looks like an etcd that lost nothing. So the larger quorum is also needed
+if every node that answers has started since the last commit. That costs a site of two `--without-node` if it loses the source and one node, and the other then restarts.
+etcd's term and cluster id were considered as signs of a restore, and not used: a restore can give both their old values.
+
+**Left.** The same backup passes if the answering node ran on, cut off, through the first promotion, or has since committed a cut of a source that was never fenced.
+To it, that is the loss of one node, which the manual promises to survive.
 
 **Tests.** `ForgetfulEtcd.*`, for an emptied etcd and an old backup.

@@ -13,7 +13,6 @@ The restore protocol has version 4, so that between unlike builds no rollback's 
 
 **Cost.** A harmless change between the plan and the halt, such as a partner's handover, also asks for another run.
 
-**Left.** A database that spans hosts is begun and finished on all at once, but not atomically. If the command dies between two hosts, one volume
-serves while the other is held. What a client writes to that one alone is taken back by the next run, and is in no undo snapshot.
+**Later.** A rollback that [dies between two hosts](split-rollback.md) had a like fault.
 
 **Test.** `RollbackOverlap.APlanDoesNotOutliveTheRollbackThatItTookForInterrupted`, which failed without the fix.

@@ -7,6 +7,11 @@ of 2 runs. That image was consistent and its lag true, and `--image newest` had 
 
 **Cause.** The leader refills etcd from its own disk, whose record still has the detached shard as a member.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** A detach is recorded in both sites. Once its etcd has been refilled, the standby's leader asks the source about each shard that is left behind, and detaches
+one that is no member there. Only the source's leader counts, and only while it has its etcd.
 
-**Test.** `test_a_detach_outlasts_an_empty_etcd`, expected to fail.
+**Rejected.** Dismissing a shard that is not left behind, or on any node's word: a stale answer would take a sound database out of the image.
+
+**Left.** A shard that was detached while it still served is a member at the source, so it must be detached again. `status` shows it as left behind.
+
+**Test.** `Detach.OutlastsAnEtcdThatAStaleNodeRefills`, which also holds that no other shard is detached.

@@ -12,9 +12,7 @@ the record. A run begins only the epoch after the one that it stopped, and never
 
 **Tests.** `testing/simulator/tests/stalled_orders_test.cc`. All three failed with the two checks taken out.
 
-**Not built.** The command checks, and the nodes do not. A cancellation that began before a switchover, stalls, and lets
-writes go on between that one's check and its swap is still noticed only when the source is fenced. The switchover then
-says so, and does not rejoin. To end that, the epoch would name each shard's stop, and an order to write again the stop that it ends.
+**Later.** A cancellation that stalls itself is refused by [the nodes](stalled-orders.md).
 
 **Cost.** Two reads of etcd and two rounds to the source, one read and both rounds while writes are stopped. A source node
 that restarts or dies after the drain makes the run fail, where it used to finish. One new key in etcd.
