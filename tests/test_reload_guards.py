@@ -1,6 +1,7 @@
 """A reload is judged by where the shards are now, and asks before it gives anything up."""
 
 import json
+import shutil
 
 from drills import next_point, write_and_replicate
 from harness import Lab, run, wait_until
@@ -74,3 +75,21 @@ def test_a_point_that_has_lost_a_volume_is_withheld(lab: Lab) -> None:
     lab.wait_until_replicated()
     promoted = json.loads(lab.promote(at=point, json=True).stdout)
     assert promoted["withheld_volumes"] == ["db000.data"]
+
+
+def test_an_adopted_volume_takes_a_new_path(lab: Lab) -> None:
+    small_lab(lab, no_start=True)
+    old, new = lab.scratch / "old.img", lab.scratch / "new.img"
+    old.write_bytes(bytes(2 << 20))
+    with lab.config.open("a") as config:
+        config.write(BOX.format("mbx001") + f'paths = {{ east-1 = "{old}" }}\n')
+    lab.start("all")
+    lab.wait()
+    lab.stop("east-1")
+    shutil.copy(old, new)
+    edit(lab, "old.img", "new.img")
+    lab.tidemark("reload", site="east")
+    lab.start("east-1")
+    await_export(lab, "box")
+    write_and_replicate(lab, MAIL, volume="box")
+    wait_until(lambda: new.read_bytes().startswith(MAIL), "the new path to be used")
