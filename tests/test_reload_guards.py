@@ -93,3 +93,12 @@ def test_an_adopted_volume_takes_a_new_path(lab: Lab) -> None:
     await_export(lab, "box")
     write_and_replicate(lab, MAIL, volume="box")
     wait_until(lambda: new.read_bytes().startswith(MAIL), "the new path to be used")
+
+
+def test_a_new_shard_serves_while_the_standby_is_down(lab: Lab) -> None:
+    small_lab(lab, set=LOCAL_COPIES)
+    lab.wait_until_movable()
+    lab.kill("west-0", "west-1")
+    add_shard(lab, "new")
+    assert "add shard new" in lab.tidemark("reload", site="east").stdout
+    await_export(lab, "box")

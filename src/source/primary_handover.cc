@@ -24,8 +24,13 @@ std::unique_ptr<mirror::Title> Primary::ask_for_title(Callback<> on_clear) {
   if (heir_.empty() || (site_->interim().feeds_second_copies() && !has_bequeathed_)) return nullptr;
   const config::Config& config = site_->config();
   const group::Placement placement(config, terms_.epoch, config.shards.at(terms_.shard));
+  // Nobody has heard of a write to a shard that is cleared on a blank disk. Its local copy holds
+  // nothing until it serves, so it is enough that this knows no other owner.
+  const bool is_new = store_.head() == Lsn{} && clearance_->has_started_unheard();
   return std::make_unique<mirror::Title>(
-      env_, mirror::Title::Question{terms_.shard, terms_.epoch, heir_, placement.standby_copies()},
+      env_,
+      mirror::Title::Question{terms_.shard, terms_.epoch, heir_, placement.standby_copies(),
+                              is_new},
       mirror::Title::Events{[this] { return site_->station().has_operators_word(); },
                             std::move(on_clear),
                             [this](const wire::Epoch& later) { events_.on_higher_epoch(later); }});
