@@ -8,6 +8,10 @@ writes". Nothing was harmed.
 **Cause.** The rollback of a served database waits for a standby to commit its last writes. That looks deliberate, but the tester found it in no page
 of the manual.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** Until the rejoin begins, the site's second copies are its standby. The rollback waits for their commits, and they keep its undo snapshot.
 
-**Test.** `test_a_promoted_site_rolls_back_to_its_own_snapshot`, expected to fail.
+**Rejected.** Rolling back with no undo.
+
+**Left.** With `target_copies = 1`, or once a rejoin has begun, it still needs the other site's commit.
+
+**Test.** `RollbackOverlap.APromotedSiteNeedsNoRejoinAndItsUndoOutlastsOne`.

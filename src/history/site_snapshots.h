@@ -16,7 +16,11 @@ struct SnapshotOrder {
   Nanos keep{};                     // Zero: until it is deleted.
   // It will be asked for by name. So refuse one that a silent copy may have for a deleted snapshot.
   bool needs_a_free_name = false;
+  bool is_of_second_copies = false;  // The site is a promoted source, which commits among those.
 };
+
+// What a promoted source's second copies say as standbys. The owners then say nothing.
+Answers of_second_copies(Answers answers);
 
 class SiteSnapshots {
  public:

@@ -314,6 +314,26 @@ TEST(RollbackOverlap, NoRejoinCarriesADatabaseBackOverIt) {
   EXPECT_THAT(to_carry().value(), testing::IsEmpty());
 }
 
+TEST(RollbackOverlap, APromotedSiteNeedsNoRejoinAndItsUndoOutlastsOne) {
+  Damaged rig(16);
+  ASSERT_OK(rig.prepare());
+  rig.run_for(1s);
+  rig.cluster().oracle().expect_handover(true);
+  ASSERT_OK(rig.promote("west"));
+  rig.run_for(2s);
+  ASSERT_OK(rig.run("good"));
+  const std::string undo = rig.last_plan.undo.at("split");
+  EXPECT_TRUE(rig.read("west") == rig.good);
+  ASSERT_OK(rig.run(undo));
+  EXPECT_TRUE(rig.read("west") == rig.damaged);
+  ASSERT_OK(rig.run("good"));
+
+  rig.cluster().console("east").begin_rejoin();
+  rig.run_for(15s);
+  ASSERT_OK(rig.run(undo));
+  EXPECT_TRUE(rig.read("west") == rig.damaged);
+}
+
 TEST(RollbackOverlap, AnAttachThatWasPlannedBeforeItIsRefused) {
   Damaged rig(13);
   ASSERT_OK(rig.prepare());
