@@ -20,6 +20,8 @@ shard are heard: such a node may have voted for a promotion that only others ent
 
 **A backup.** One from after the answering nodes went down, and before the promotion, looks like an etcd that lost nothing. So the larger quorum is also needed
 if every node that answers has started since the last commit. That costs a site of two `--without-node` if it loses the source and one node, and the other then restarts.
+As first built, that refused two promotions that the manual describes. So a node that has heard all the others since its start counts too, and an older image,
+which already gives the absent nodes up, is exempt.
 etcd's term and cluster id were considered as signs of a restore, and not used: a restore can give both their old values.
 
 **Left.** The same backup passes if the answering node ran on, cut off, through the first promotion, or has since committed a cut of a source that was never fenced.

@@ -34,6 +34,13 @@ auto commit_of(const wire::SiteRecord& record) {
   return std::pair(record.epoch().number(), record.committed().number());
 }
 
+bool hears_every_other(const site::Membership& membership, const config::Config& config,
+                       const config::Node& self) {
+  return std::ranges::all_of(config.nodes_of(self.site), [&](const std::string& node) {
+    return node == self.name || membership.knows_to_be_running(node);
+  });
+}
+
 }  // namespace
 
 Node::Node(env::Env env, const config::Config& config, const std::string& name,
@@ -238,6 +245,7 @@ void Node::on_record() {
   }
   if (source_) source_->follow(record());
   if (detaches_) detaches_->on_record();
+  if (membership_ && hears_every_other(*membership_, config_, self_)) first_commit_.emplace();
   if (!first_commit_ && membership_ && membership_->is_informed())
     first_commit_ = commit_of(record());
   // A shard that a later epoch added must not begin in this one. An empty disk has no other shard
@@ -452,6 +460,7 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
     if (early_requests_.size() < kMaxEarlyRequests) early_requests_.emplace_back(caller, request);
     return;
   }
+  if (membership_ && hears_every_other(*membership_, config_, self_)) first_commit_.emplace();
   std::string refusal;
   if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) {
     if (!admin_.peer(caller).is_operator) {
