@@ -1,6 +1,7 @@
 """A reload is judged by where the shards are now, and asks before it gives anything up."""
 
 import json
+import os
 import shutil
 
 from drills import next_point, write_and_replicate
@@ -102,3 +103,25 @@ def test_a_new_shard_serves_while_the_standby_is_down(lab: Lab) -> None:
     add_shard(lab, "new")
     assert "add shard new" in lab.tidemark("reload", site="east").stdout
     await_export(lab, "box")
+
+
+def test_a_shard_is_removed_only_once_its_last_writes_are_in_both_sites(lab: Lab) -> None:
+    small_lab(lab, hosts=1, journal_size="64MiB", bandwidth_cap="1MB/s")
+    rest, image = lab.config.read_text(), lab.scratch / "box.img"
+    image.write_bytes(bytes(2 << 20))
+    add_shard(lab, "old")
+    with lab.config.open("a") as config:
+        config.write(f'database = "db000"\npaths = {{ east-0 = "{image}" }}\n')
+    lab.tidemark("reload", site="east")
+    lab.wait_for_status("west", unprotected_volumes=[])
+    mail = os.urandom(2 << 20)
+    box = lab.connect("east", "box")
+    box.pwrite(mail, 0)
+    box.shutdown()
+    lab.connect("east", "db000.data").pwrite(os.urandom(2 << 20) + MAIL, 0)
+    lab.config.write_text(rest)
+    wait_until(lambda: lab.tidemark("reload", site="east", yes=True), "the client to be gone")
+    assert image.read_bytes() == mail
+    lab.kill("east")
+    lab.promote()
+    assert lab.connect("west", "db000.data").pread(len(MAIL), 2 << 20) == MAIL

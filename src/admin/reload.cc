@@ -57,7 +57,10 @@ class Reload {
     if (!removals_.empty() && !options_.may_remove) {
       return needs_yes("nothing was changed: add --yes to remove");
     }
-    if (must_commit_first()) TRY(unchanged(await_commit()));
+    if (must_commit_first()) {
+      TRY(unchanged(await_commit()));
+      TRY(unchanged(await_current_files()));
+    }
     const auto signed_epoch = sign_epoch_again(desk_, source_, before_[source_],
                                                latest().value_or(Edition{}).signed_epoch());
     TRY(signed_epoch);
@@ -294,9 +297,46 @@ class Reload {
   // An older cut may need what is about to be removed. A node that is without it already may hold
   // up every commit until the others are too.
   bool must_commit_first() const {
-    return std::ranges::all_of(rehearsed_, [](const auto& entry) {
-      return entry.second.changes().removes_from_a_shard();
-    });
+    auto has_it = [](const auto& entry) {
+      return !entry.second.changes().removed_volumes().empty();
+    };
+    return std::ranges::all_of(rehearsed_, has_it) &&
+           (removes_from_a_shard() || removes_from_a_database() ||
+            !running_of_removed(before_.at(source_)).empty());
+  }
+
+  bool removes_from_a_database() const {
+    const auto shards = std::views::keys(config_.shards);
+    const auto staying =
+        databases_with(config_, volumes_of(config_, {shards.begin(), shards.end()}));
+    return std::ranges::find_first_of(staying, std::views::values(database_of_)) != staying.end();
+  }
+
+  std::map<std::string, proto::ShardStatus> running_of_removed(const Answers& source) const {
+    std::map<std::string, proto::ShardStatus> running;
+    for (const auto& [node, answer] : source.nodes) {
+      for (const proto::ShardStatus& shard : answer.shards()) {
+        if (shard.is_absent() || shard.phase() != proto::ShardStatus::SERVING) continue;
+        if (!config_.shards.contains(shard.name())) running[shard.name()] = shard;
+      }
+    }
+    return running;
+  }
+
+  // Nothing opens the journal of a shard that is removed.
+  Status await_current_files() {
+    if (running_of_removed(before_.at(source_)).empty()) return {};
+    const auto closed = running_of_removed(desk_.ask(source_));
+    return await(source_, "bring the removed shards' files up to date",
+                 [&](const Answers& answers) {
+                   auto now = running_of_removed(answers);
+                   return std::ranges::all_of(closed, [&](const auto& entry) {
+                     const proto::ShardStatus& shard = now[entry.first];
+                     return shard.staged_bytes() == 0 &&
+                            shard.journaled_bytes() - shard.journal_used_bytes() >=
+                                entry.second.journaled_bytes();
+                   });
+                 });
   }
 
   Status await_commit() {
@@ -304,7 +344,9 @@ class Reload {
     return await(source_, "commit the last writes to what is removed", [&](const Answers& answers) {
       const SiteStatus source = summarize(config_, source_, answers);
       note_commit(source);
-      const auto& lag = source.lag;
+      // The whole image may be waiting for nothing but a shard that is to go.
+      const bool is_all_in_newest = source.newest && source.newest->shards_left_behind.empty();
+      const auto& lag = is_all_in_newest ? source.newest->lag : source.lag;
       return lag && *lag < desk_.now() - closed_at - (answers.answered_at - answers.asked_at);
     });
   }
