@@ -125,3 +125,23 @@ def test_a_shard_is_removed_only_once_its_last_writes_are_in_both_sites(lab: Lab
     lab.kill("east")
     lab.promote()
     assert lab.connect("west", "db000.data").pread(len(MAIL), 2 << 20) == MAIL
+
+
+def test_an_added_volume_bars_no_rollback(lab: Lab) -> None:
+    small_lab(lab, hosts=1, set=HISTORY)
+    write_and_replicate(lab, MAIL)
+    lab.tidemark("snapshot", "create", "good", site="west")
+    point = next_point(lab)
+    write_and_replicate(lab, b"damage")
+    with lab.config.open("a") as config:
+        config.write(BOX.format("mbx000") + 'database = "db000"\n')
+    lab.tidemark("reload", site="east")
+    lab.wait_for_status("east", unprotected_volumes=[])
+    lab.tidemark("rollback", "db000", site="east", at=point, yes=True)
+    assert lab.connect("east", "db000.data").pread(len(MAIL), 0) == MAIL
+
+    write_and_replicate(lab, b"damage", volume="box")
+    lab.wait_for_status("east", unprotected_volumes=[])
+    lab.tidemark("switchover", site="west", yes=True)
+    lab.tidemark("rollback", "db000", site="west", to="good", yes=True)
+    assert lab.connect("west", "box").pread(512, 0) == bytes(512)

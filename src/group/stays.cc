@@ -44,4 +44,15 @@ DatabaseOf removed_since(const Edition& edition, std::uint64_t epoch, std::uint6
   return removed;
 }
 
+std::map<std::pair<std::uint64_t, std::uint64_t>, std::set<std::string>> arrivals_in(
+    const Edition& edition) {
+  decltype(arrivals_in(edition)) arrivals;
+  for (const Edition::Birth& birth : edition.births()) {
+    if (birth.stays().empty() || birth.stays().rbegin()->has_until()) continue;
+    const Edition::Moment& from = birth.stays().rbegin()->from();
+    arrivals[{from.epoch(), from.cut()}].insert(birth.volume());
+  }
+  return arrivals;
+}
+
 }  // namespace tidemark::group

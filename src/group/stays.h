@@ -15,5 +15,8 @@ using DatabaseOf = std::map<std::string, std::string>;  // By volume.
 void note_stays(const Edition& before, const DatabaseOf& removed, std::uint64_t cut, Edition& next);
 // The volumes that the group had at that cut, and has lost since.
 DatabaseOf removed_since(const Edition& edition, std::uint64_t epoch, std::uint64_t cut);
+// By the epoch and cut after which they came: the present volumes that a reload has added.
+std::map<std::pair<std::uint64_t, std::uint64_t>, std::set<std::string>> arrivals_in(
+    const Edition& edition);
 
 }  // namespace tidemark::group

@@ -4,6 +4,7 @@
 
 #include <ranges>
 
+#include "admin/removed_since.h"
 #include "history/window.h"
 #include "restore/split_rollback.h"
 
@@ -126,11 +127,30 @@ Result<std::string> site_with(admin::Desk& desk, const RollbackOrder& order,
 Status make_target(admin::Desk& desk, const RollbackOrder& order, RollbackPlan& plan) {
   const auto& at = std::get<history::PointName>(order.to);
   const std::string name = name_for(desk, kTargetSuffix);
-  auto make_in = [&](const std::string& site) {
-    history::SiteSnapshots snapshots(desk.env(), desk.config(), site);
+  const auto edition = admin::latest_edition(desk, order.site);
+  TRY(edition);
+  const auto arrivals = group::arrivals_in(*edition);
+  auto make_of = [&](const config::Config& config, const std::string& site) {
+    history::SiteSnapshots snapshots(desk.env(), config, site);
     return desk.await<Result<SnapshotStatus>>([&](const auto& done) {
       snapshots.create({name, order.databases, at, kRollbackSnapshotLife}, done);
     });
+  };
+  // The point may be older than some volumes. The plan checks that for each that is left out.
+  auto make_in = [&](const std::string& site) {
+    config::Config then = desk.config();
+    auto made = make_of(then, site);
+    for (auto added = arrivals.rbegin(); !made && added != arrivals.rend(); ++added) {
+      std::size_t left_out = 0;
+      for (config::Shard& shard : std::views::values(then.shards)) {
+        left_out += std::erase_if(shard.volumes, [&](const config::Volume& volume) {
+          return order.databases.contains(volume.database) && added->second.contains(volume.name);
+        });
+      }
+      if (left_out == 0) continue;
+      if (auto earlier = make_of(then, site)) made = std::move(earlier);
+    }
+    return made;
   };
   plan.target_site = desk.config().other_site(order.site);
   const auto* cut = std::get_if<history::CutNumber>(&at);
