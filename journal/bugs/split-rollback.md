@@ -7,13 +7,12 @@ And once the target had expired on the shard that had finished, the other could 
 
 **Cause.** A database that is not whole gets no new undo snapshot, and each run rewrote all its volumes.
 
-**Fix.** A run to the same target leaves the finished volumes alone, and so needs no snapshot of them. Any other run checks, in its plan and again after the halt, that each
-serving volume equals one of the rollback's snapshots. If not it is refused, and names the end that keeps the writes: the target if that volume had finished, or else the undo.
-After that the database is whole, and gets an undo of its own.
+**Fix.** A run checks, before and after the halt, that each serving volume equals one of the rollback's snapshots. If one does not, it first takes only the held volumes to the side of
+the serving ones: the target if those had finished, or else the undo. The database is then whole, and gets a new undo. A finished shard whose target has expired is left as it is.
 
-**Rejected.** One more round between the hosts: any last round can be cut in two. Keeping the snapshots on a finished shard until it hears that all have finished: if that word is lost, they never expire.
+**Rejected.** Always leaving finished volumes alone, which was built first: the simulator rightly found a rollback that exits with 0 and differs from its snapshot.
+One more round between the hosts: any last round can be cut in two. Keeping the snapshots on a finished shard until it hears that all have finished: if that word is lost, they never expire.
 
-**Left.** If the finished shard has been handed over since, its layout no longer shows the rollback. Its writes are still kept, but the undo that the refusal names may be refused too,
-which leaves `attach --even-if-mixed`. The undo snapshot ends on a finished shard after its 7 days.
+**Left.** The undo snapshot ends on a finished shard after its 7 days.
 
 **Tests.** `SplitRollback.*`.

@@ -14,10 +14,14 @@ bool serves_meanwhile(const RollbackPlan& plan, const RollbackPart& part,
          !seen.is_withheld() && rule_holds("keep-what-a-split-rollback-served");
 }
 
+std::uint64_t size_in(const history::SnapshotStatus& snapshot, const config::Volume& volume) {
+  return snapshot.sizes.contains(volume.name) ? snapshot.sizes.at(volume.name) : 0;
+}
+
 Result<bool> is_as_in(admin::Desk& desk, const history::SnapshotStatus& snapshot, RollbackPart part,
                       config::Volume volume) {
   if (!snapshot.nodes_of.contains(part.shard)) return false;
-  volume.size = snapshot.sizes.contains(volume.name) ? snapshot.sizes.at(volume.name) : 0;
+  volume.size = size_in(snapshot, volume);
   part.volumes = {volume};
   TRY(measure(desk, snapshot, part));
   return part.differing_bytes == 0;
@@ -32,26 +36,57 @@ Result<bool> is_in_a_snapshot(admin::Desk& desk, const RollbackPlan& plan, const
   return is_same;
 }
 
-// No volume is rewritten before all have begun.
-Result<bool> undoes_nothing(admin::Desk& desk, const RollbackPlan& plan,
-                            const std::string& database) {
-  if (plan.interrupted.at(database).undo_id() != plan.target.about.id()) return false;
+Result<const config::Volume*> find_written(admin::Desk& desk, const RollbackPlan& plan) {
   for (const RollbackPart& part : plan.parts) {
     for (const config::Volume& volume : part.volumes) {
-      if (volume.database != database) continue;
-      if (finished_at(plan, part, volume) != 0) return false;
-      if (serves_meanwhile(plan, part, volume)) continue;
-      if (auto is_same = is_as_in(desk, plan.target, part, volume); !is_same || !*is_same)
-        return is_same;
+      if (!serves_meanwhile(plan, part, volume)) continue;
+      const auto is_safe = is_in_a_snapshot(desk, plan, part, volume);
+      TRY(is_safe);
+      if (!*is_safe) return &volume;
     }
   }
-  return true;
+  return nullptr;
 }
 
-void drop_kept(RollbackPlan& plan) {
-  for (RollbackPart& part : plan.parts) {
-    std::erase_if(part.volumes, [&](const auto& one) { return plan.kept.contains(one.name); });
+Result<RollbackPlan> plan_for_held(admin::Desk& desk, const RollbackPlan& plan,
+                                   const std::string& database, std::uint64_t id) {
+  RollbackPlan held{.epoch = plan.epoch,
+                    .awaits_rejoin = plan.awaits_rejoin,
+                    .target = plan.target,
+                    .interrupted = {{database, plan.interrupted.at(database)}}};
+  for (const history::SnapshotStatus& end : plan.earlier_ends) {
+    if (end.about.id() == id) held.target = end;
   }
+  for (RollbackPart part : plan.parts) {
+    std::erase_if(part.volumes, [&](const config::Volume& volume) {
+      return volume.database != database || serves_meanwhile(plan, part, volume);
+    });
+    if (part.volumes.empty()) continue;
+    if (held.target.about.id() != id || !held.target.nodes_of.contains(part.shard)) {
+      return fail("no copy of {} that answers has its snapshot", part.shard);
+    }
+    for (config::Volume& volume : part.volumes) volume.size = size_in(held.target, volume);
+    TRY(measure(desk, held.target, part));
+    held.parts.push_back(std::move(part));
+  }
+  return held;
+}
+
+Result<RollbackPlan> plan_for_side_of_the_served(admin::Desk& desk, const RollbackPlan& plan,
+                                                 const std::string& database) {
+  for (const RollbackPart& part : plan.parts) {
+    for (const config::Volume& volume : part.volumes) {
+      const std::uint64_t id = finished_at(plan, part, volume);
+      if (id != 0 && volume.database == database) return plan_for_held(desk, plan, database, id);
+    }
+  }
+  // No volume is rewritten before all have begun, and none is finished before all are rewritten.
+  const ship::Rollback& begun = plan.interrupted.at(database);
+  for (const std::uint64_t id : {begun.undo_id(), begun.to_id()}) {
+    auto held = plan_for_held(desk, plan, database, id);
+    if (!held || std::ranges::none_of(held->parts, &RollbackPart::differing_bytes)) return held;
+  }
+  return fail("the other volumes are at neither of its ends");
 }
 
 }  // namespace
@@ -65,30 +100,39 @@ std::uint64_t finished_at(const RollbackPlan& plan, const RollbackPart& part,
   return undo != 0 && last.undo_id() == undo ? last.to_id() : 0;
 }
 
-void keep_finished_volumes(RollbackPlan& plan) {
-  for (const RollbackPart& part : plan.parts) {
-    for (const config::Volume& volume : part.volumes) {
-      if (finished_at(plan, part, volume) == plan.target.about.id()) plan.kept.insert(volume.name);
-    }
+Status keep_finished_volumes(const admin::Desk& desk, RollbackPlan& plan) {
+  const history::proto::NamedSnapshot& about = plan.target.about;
+  const bool is_due = about.keep_ms() != 0 &&
+                      (about.created_unix_ms() + about.keep_ms()) * 1ms <= desk.env().clock.wall();
+  for (RollbackPart& part : plan.parts) {
+    auto is_there = [&](const auto& volume) {
+      return finished_at(plan, part, volume) == about.id();
+    };
+    if (plan.target.nodes_of.contains(part.shard) || !std::ranges::all_of(part.volumes, is_there))
+      continue;
+    if (!is_due)
+      return fail("no copy of {} that answers has snapshot {}", part.shard, about.name());
+    for (const config::Volume& volume : std::exchange(part.volumes, {}))
+      plan.kept.insert(volume.name);
   }
-  drop_kept(plan);
+  return {};
 }
 
-Status keep_unbegun_volumes(admin::Desk& desk, RollbackPlan& plan) {
-  for (const RollbackPart& part : plan.parts) {
-    for (const config::Volume& volume : part.volumes) {
-      if (!serves_meanwhile(plan, part, volume)) continue;
-      const auto is_unbegun = undoes_nothing(desk, plan, volume.database);
-      TRY(is_unbegun);
-      if (!*is_unbegun) continue;
-      // An heir's layout does not show that its shard had finished.
-      const auto is_safe = is_in_a_snapshot(desk, plan, part, volume);
-      TRY(is_safe);
-      if (!*is_safe) plan.kept.insert(volume.name);
-    }
+Result<std::optional<RollbackPlan>> plan_reunion(admin::Desk& desk, const RollbackPlan& plan) {
+  const auto written = find_written(desk, plan);
+  TRY(written);
+  if (*written == nullptr) return std::nullopt;
+  const std::string& database = (*written)->database;
+  const std::string news = fmt::format(
+      "{} has taken writes since the rollback of {} was interrupted", (*written)->name, database);
+  auto reunion = plan_for_side_of_the_served(desk, plan, database);
+  if (!reunion) {
+    return fail(
+        "{}, and {}. If that stays so, run `tidemark attach {} --even-if-mixed`, and this again",
+        news, reunion.error().message, database);
   }
-  drop_kept(plan);
-  return {};
+  desk.say(news + ". So that one is ended first, and a new undo snapshot then keeps them");
+  return std::move(*reunion);
 }
 
 bool is_split(const RollbackPlan& plan) {
@@ -100,23 +144,11 @@ bool is_split(const RollbackPlan& plan) {
 }
 
 Status check_no_write_is_lost(admin::Desk& desk, const RollbackPlan& plan) {
-  for (const RollbackPart& part : plan.parts) {
-    for (const config::Volume& volume : part.volumes) {
-      if (!serves_meanwhile(plan, part, volume)) continue;
-      const auto is_safe = is_in_a_snapshot(desk, plan, part, volume);
-      TRY(is_safe);
-      if (*is_safe) continue;
-      return fail(
-          "volume {0} has served since the rollback of {1} was interrupted, and no snapshot has "
-          "what it holds now. `tidemark rollback {1} --to {2}` ends that rollback and keeps this, "
-          "or else `tidemark attach {1} --even-if-mixed`. Then run this again",
-          volume.name, volume.database,
-          finished_at(plan, part, volume) != 0
-              ? part.seen.at(volume.name).restores().rbegin()->rollback().to()
-              : plan.interrupted.at(volume.database).undo());
-    }
-  }
-  return {};
+  const auto written = find_written(desk, plan);
+  TRY(written);
+  if (*written == nullptr) return {};
+  return fail("volume {} has taken writes since the plan was made: run this again",
+              (*written)->name);
 }
 
 }  // namespace tidemark::restore

@@ -11,10 +11,10 @@ namespace tidemark::restore {
 // The id of the snapshot to which its database's interrupted rollback has taken it, or zero.
 std::uint64_t finished_at(const RollbackPlan& plan, const RollbackPart& part,
                           const config::Volume& volume);
-// Moves the volumes that have reached the target from their parts to `kept`.
-void keep_finished_volumes(RollbackPlan& plan);
-// The same for those that have taken writes, if the target undoes a rollback that changed nothing.
-Status keep_unbegun_volumes(admin::Desk& desk, RollbackPlan& plan);
+// Moves those from their parts to `kept` whose shards have let the target expire since.
+Status keep_finished_volumes(const admin::Desk& desk, RollbackPlan& plan);
+// If `plan` would take such writes back: one that makes their database whole, and keeps them.
+Result<std::optional<RollbackPlan>> plan_reunion(admin::Desk& desk, const RollbackPlan& plan);
 bool is_split(const RollbackPlan& plan);
 // It goes by the standby, so it is sure only once that has the last writes.
 Status check_no_write_is_lost(admin::Desk& desk, const RollbackPlan& plan);

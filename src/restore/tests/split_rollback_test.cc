@@ -31,39 +31,34 @@ Status finish_only_s1(Damaged& rig) {
 }
 
 // keep-what-a-split-rollback-served
-TEST(SplitRollback, WritesToTheFinishedVolumeAreKept) {
-  Damaged rig(1);
-  ASSERT_OK(rig.prepare());
-  ASSERT_OK(finish_only_s1(rig));
-  const std::string undo = rig.last_plan.undo.at("split");
-  ASSERT_OK(rig.write("s1.log", 0, 4 * kKiB));
-  Contents wanted = rig.good;
-  wanted["s1.log"] = rig.Rig::read("s1.log").value();
+TEST(SplitRollback, TheNextUndoHasTheWritesToTheFinishedVolume) {
+  for (const bool undoes : {false, true}) {
+    Damaged rig(1);
+    ASSERT_OK(rig.prepare());
+    ASSERT_OK(finish_only_s1(rig));
+    ASSERT_OK(rig.write("s1.log", 0, 4 * kKiB));
+    Contents wanted = rig.good;
+    wanted["s1.log"] = rig.Rig::read("s1.log").value();
 
-  ASSERT_THAT(refusal_of(rig.run(undo)), HasSubstr("--to good"));
-  ASSERT_OK(rig.run("good"));
-  EXPECT_TRUE(rig.read("east") == wanted);
-  ASSERT_OK(rig.run(undo));
-  EXPECT_TRUE(rig.read("east") == rig.damaged);
-  ASSERT_OK(rig.run(rig.last_plan.undo.at("split")));
-  EXPECT_TRUE(rig.read("east") == wanted);
+    ASSERT_OK(rig.run(undoes ? rig.last_plan.undo.at("split") : "good"));
+    EXPECT_TRUE(rig.read("east") == (undoes ? rig.damaged : rig.good));
+    ASSERT_OK(rig.run(rig.last_plan.undo.at("split")));
+    EXPECT_TRUE(rig.read("east") == wanted);
+  }
 }
 
-TEST(SplitRollback, WritesToTheVolumeThatHadNotBegunAreKept) {
+TEST(SplitRollback, TheNextUndoHasTheWritesToTheVolumeThatHadNotBegun) {
   Damaged rig(2);
   ASSERT_OK(rig.prepare());
   ASSERT_OK(die_between_hosts(rig, [&] { return is_held(rig); }));
-  const std::string undo = rig.last_plan.undo.at("split");
   ASSERT_FALSE(rig.open("s1.log"));
-  Contents wanted = rig.damaged;
-  rig.stop_engines = [&] { return rig.write("s2.data", 0, 4 * kKiB); };  // After the plan.
-  ASSERT_THAT(refusal_of(rig.run("good")), HasSubstr("--to " + undo));
+  rig.stop_engines = [&] { return rig.write("s2.data", 0, 4 * kKiB); };
+  ASSERT_THAT(refusal_of(rig.run("good")), HasSubstr("has taken writes since the plan"));
   rig.stop_engines = [] { return Status{}; };
   rig.run_for(100ms);
+  Contents wanted = rig.damaged;
   wanted["s2.data"] = rig.Rig::read("s2.data").value();
 
-  ASSERT_OK(rig.run(undo));
-  EXPECT_TRUE(rig.read("east") == wanted);
   ASSERT_OK(rig.run("good"));
   EXPECT_TRUE(rig.read("east") == rig.good);
   ASSERT_OK(rig.run(rig.last_plan.undo.at("split")));
