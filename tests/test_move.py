@@ -150,7 +150,7 @@ def test_a_move_that_cannot_be_made_names_its_cause_and_changes_nothing(lab: Lab
     assert "east-2 holds no copy of shard mbx000" in refusal(lab, "mbx000", to="east-2", yes=True)
     assert "west is not the source" in refusal(lab, "mbx000", site="west", yes=True)
     lab.config.write_text(lab.config.read_text().replace("source_copies = 2", "source_copies = 1"))
-    lab.tidemark("reload", site="east")
+    lab.tidemark("reload", site="east", yes=True)
     assert "source_copies = 2" in refusal(lab, "mbx000", yes=True)
     client.pwrite(b"x" * 512, 0)
     assert lab.exports("east") == before

@@ -306,6 +306,8 @@ class Reload {
   }
 
   bool removes_from_a_database() const {
+    // There is no image to tear, and the first may be waiting for this very shard.
+    if (cut_ == 0 && !before_.at(standby_).nodes.empty()) return false;
     const auto shards = std::views::keys(config_.shards);
     const auto staying =
         databases_with(config_, volumes_of(config_, {shards.begin(), shards.end()}));
