@@ -31,5 +31,4 @@ folders lost that database's last backup.
 
 ## Limits
 
-- A repair by `verify` changes snapshots that exist already. It is listed after the newest of them, so a backup may get it one night late.
 - Lists are of one site. The first backup from the other is full.

@@ -82,7 +82,6 @@ Known from the code, or from earlier sweeps:
 
 - A history that is destroyed after its pledge stops the shard for good, unless
   [its other copy can succeed it](promotion.md#an-owner-that-cannot-serve).
-- A drill at a past time shows a volume at its present size.
 - A tail with a removed volume's writes cannot be put back if the journal has none left. The status
   says to put the volume back for one start.
 - If the standby loses its etcd and its disks, cuts are numbered afresh. A status that has been

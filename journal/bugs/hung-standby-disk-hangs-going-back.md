@@ -9,8 +9,12 @@
 **Fix.** A copy fails the check of its history, and the measuring for a rollback, once that has made no progress for 10 s. The command then takes the other copy.
 A fixed limit in the command was rejected, as a long history takes long to check.
 
-**Cost.** Each such step waits those 10 s. A disk that stalls for longer is passed over, or named if it is the only one.
+That was not enough. Each step that asks every copy still waited for the hung one: a minute to keep a snapshot, and another to delete it. A rollback to a point has three such steps.
+Now a copy's `State` says if its disk hangs, and `ask_enough` ends a step soon after one copy of each shard has obeyed: 250 ms later for a copy that is known to hang, or else 10 s.
+Drills, exports and rollbacks read such a copy last.
 
-**Test.** `Pledge.DoesNotWaitForACopyWhoseDiskHangs`.
+**Cost.** A copy that is over 10 s slower than the other misses a snapshot, and regains it.
 
-**Not done.** A drill and `snapshot exports` still prefer a shard's home, even if its disk hangs.
+**Left.** If every copy of a shard hangs, a drill starts all the same, and its reads wait. A slow checkpoint looks like a hang, so a refusal could bar a drill that would work.
+
+**Tests.** `SickCopy.*`, `test_going_back_does_without_a_hung_standby_disk`.

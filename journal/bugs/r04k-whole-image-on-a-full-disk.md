@@ -24,12 +24,16 @@ Measuring the free space on the loop broke the rule that a hung disk holds nothi
 taken out, two of them as the finder saw it. Whether this was the rare failure of `test_chaos` was not checked. In `test_two_images.py`,
 `test_a_copy_with_no_room_to_go_back…` and `test_a_returned_host_catches_up_on_a_nearly_full_standby`.
 
-**Left.** A trim is measured only when the applier comes to it, after its commit. The leader does not weigh the room of a shard's second copy, nor of a
+**Left.** The leader does not weigh the room of a shard's second copy, nor of a
 shard that gets a cut after its commit. Each then shows as not promotable, within a second. With only parted databases and no whole image, status says no,
 but `promote` goes ahead, and that shard waits for space. A volumes folder on another disk is taken to free space on this one.
 
 A trim could pay for itself, if each slice were saved and then freed. But observers see all of a staged commit before any of it drains, and an adopted
-volume frees nothing on this disk. That was not built. `test_a_trim_larger_than_the_free_space_leaves_the_whole_image_promotable` shows the trim.
+volume frees nothing on this disk. That was not built.
+
+**Trims** were measured only after their commit, so a large one left the whole image unpromotable. `WaitingTrims` now measures the data under each as it arrives, and the offer counts that.
+Its length would not do: `fstrim` over empty space would stall the newest image. After a restart with two images, it takes every hole in the newest content for a trim.
+A trim that was received before a restart with one image is still missed. The tests are `TwoImagesOnASmallDisk.ATrim*`.
 
 **Cost.** With two images a backlog needs twice its size in free space, and one nearly full node stalls the newest image. The reserve holds the whole floor,
 up to 1 GiB. Going back takes about seven syncs for each step of up to 32 MiB; its speed was not measured. A standby node has one more thread, which measures the free space ten times a second. Four new fields in messages.

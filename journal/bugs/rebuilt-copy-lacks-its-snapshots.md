@@ -11,4 +11,4 @@ took from one copy. A first attempt only added the warning `past-on-one-copy`, w
 
 **Cost.** Disk space and traffic inside the site after a rebuild. Both copies must run this release. 0.2.0 takes a regained snapshot for lost.
 
-**Tests.** `Regained.*` in `src/history/tests/regaining_test.cc`.
+**Tests.** `Regained.*` in `src/history/tests/regaining_test.cc`. For lists of changes, `ChangedBlocksSeeds.OutlastTheReplacementOfBothDisksInTurn`.

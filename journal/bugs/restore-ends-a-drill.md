@@ -1,4 +1,4 @@
-# A restore at the source silently ends a drill (N80)
+# A restore at the source silently ends a drill
 
 **Found by** the tester of the operator's tools, on dd823161.
 
@@ -8,6 +8,10 @@ problem.
 **Cause.** By reading: the new layout reopens the standby's copy, with a new `history::Keeper`, which has neither the drill nor the reason for its
 end.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** A copy keeps its role for any layout with the same volumes, births and present sizes. Before, it did so only for one that differed in its restores.
+That also spares a drill at the end of a new volume's first copy, and at an `attach`. A shard that lacks its part of a drill for no stated reason, as after a restart, is
+now a problem in `drill status`.
 
-**Test.** `test_a_drill_outlasts_a_restore_or_says_why_not`, expected to fail.
+**Left.** A size that changes at the standby still ends the drill, with a reason. A reload's plan says so. That of a restore which undoes a growth does not.
+
+**Tests.** `test_a_drill_outlasts_a_restore_at_the_source`, `LastingDrill.OutlastsTheEndOfANewVolumesFirstCopy`, `LastingDrill.ThePartThatARestartHasEndedIsAProblem`.

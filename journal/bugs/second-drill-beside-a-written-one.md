@@ -1,4 +1,4 @@
-# A second drill starts beside one that was written to (N82)
+# A second drill starts beside one that was written to
 
 **Found by** the tester of the operator's tools, on dd823161.
 
@@ -6,6 +6,11 @@
 
 **Cause.** `SiteDrill::begin` ignores the copies that do not answer.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** `drill start` refuses while a silent node has a part of a drill, and `drill stop` then needs `--yes`. The other shards' parts show that there is one. As a whole drill
+may be on one node, the command also tells each shard's other copy when it starts one.
 
-**Test.** `test_no_second_drill_starts_beside_one_that_was_written_to`, expected to fail.
+**Rejected.** Refusing whenever a copy is silent: a drill must work with a node down.
+
+**Cost.** After a node dies with a drill, the next needs `drill stop --yes` first. If the only nodes that know of a drill have restarted, a second still starts, but ends nothing of the first.
+
+**Tests.** `LastingDrill.NoOtherStartsWhileItsNodeIsSilent`, `SilentDrill.*`, `test_a_drill_on_a_node_that_is_cut_off_is_given_up_only_with_yes`.

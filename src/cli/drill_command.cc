@@ -153,7 +153,12 @@ Status stop(Session& session, SiteDrill& drill, const DrillOptions& options) {
   if (status.written_bytes != 0) {
     fmt::print("Stopping the drill discards the {} that were written to it.\n",
                config::format_size(status.written_bytes));
-    if (!options.yes) return admin::needs_yes("nothing was changed: add --yes to stop the drill");
+  }
+  for (const std::string& node : status.silent_runners) {
+    fmt::print("Stopping the drill gives up whatever was written to it on {}.\n", node);
+  }
+  if ((status.written_bytes != 0 || !status.silent_runners.empty()) && !options.yes) {
+    return admin::needs_yes("nothing was changed: add --yes to stop the drill");
   }
   TRY(session.await<Status>([&](auto done) { drill.stop(options.yes, done); }));
   if (status.silent_copies != 0) {

@@ -22,6 +22,7 @@ struct SnapshotOptions {
   std::optional<std::string> keep;
   std::optional<std::string> since;
   bool keeps_changes = false;
+  bool may_be_partial = false;
 };
 
 std::string date_of(std::int64_t unix_ms) { return history::format_moment(unix_ms * 1ms); }
@@ -70,8 +71,10 @@ void print_line(const config::Config& config, const SnapshotStatus& status) {
 }
 
 Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& options) {
-  history::SnapshotOrder order{
-      .name = options.name, .databases = options.databases, .needs_a_free_name = true};
+  history::SnapshotOrder order{.name = options.name,
+                               .databases = options.databases,
+                               .needs_a_free_name = true,
+                               .may_be_partial = options.may_be_partial};
   if (options.at) {
     const auto at = history::parse_point_name(*options.at, session.env().clock.wall());
     TRY(at);
@@ -92,8 +95,9 @@ Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& opti
   for (const auto& [name, shard] : session.config().shards) {
     for (const config::Volume& volume : shard.volumes) lacking.insert(volume.database);
   }
+  if (!options.databases.empty()) lacking = options.databases;
   for (const std::string& database : made->about.databases()) lacking.erase(database);
-  if (options.databases.empty() && !lacking.empty()) {
+  if (!lacking.empty()) {  // tidemark-backup reads this line.
     fmt::print(stderr, "It lacks these databases, which were not protected at that cut: {}.\n",
                fmt::join(lacking, ", "));
   }
@@ -207,7 +211,11 @@ void add_snapshot_commands(CLI::App& app) {
   };
   CLI::App& creating = add("create", "Keep the committed cut under a name", create);
   add_databases(creating);
-  creating.add_option("--at", options->at, kAtHelp);
+  CLI::Option* at = creating.add_option("--at", options->at, kAtHelp);
+  creating
+      .add_flag("--partial", options->may_be_partial,
+                "Leave out the databases that the committed cut lacks")
+      ->excludes(at);
   creating.add_option("--keep", options->keep, R"(Delete it after this time, such as "30d")");
   add("list", "List the snapshots, oldest first", list);
   CLI::App& exporting =

@@ -33,15 +33,10 @@ Result<std::uint64_t> data_under_trims(store::Image& image, std::span<const stor
   std::uint64_t bytes = 0;
   for (const store::Record& record : records) {
     if (record.kind != store::RecordKind::kZero) continue;
-    for (Extent gap : gaps_in(saved, record.extent)) {
-      while (gap.length != 0) {
-        const auto run = image.next_data(gap);
-        TRY(run);
-        if (!*run) break;
-        const std::uint64_t end = std::min((*run)->end(), gap.end());
-        bytes += end - (*run)->offset;
-        gap = {gap.volume, end, gap.end() - end};
-      }
+    for (const Extent& gap : gaps_in(saved, record.extent)) {
+      const auto data = data_bytes_in(image, gap);
+      TRY(data);
+      bytes += *data;
     }
   }
   return bytes;

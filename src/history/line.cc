@@ -9,13 +9,30 @@ namespace tidemark::history {
 namespace {
 constexpr Nanos kFirstPatience = 1s;
 constexpr Nanos kPatiencePerHandshake = 20ms;
+constexpr Nanos kGraceIfHung = 250ms;
+
+// Gives a function that takes each line's answer.
+auto gather(const Lines& lines, Callback<Answers> done) {
+  auto answers = std::make_shared<Answers>(lines.size());
+  const auto one_done =
+      join(lines.size(),
+           [answers, done = std::move(done)](const Status&) mutable { done(std::move(*answers)); });
+  return [answers, one_done](std::size_t line, Result<Answer> answer) {
+    (*answers)[line] = std::move(answer);
+    one_done();
+  };
+}
+
 }  // namespace
 
 Line::Line(env::Env env, std::string shard, std::string node)
     : env_(env),
       shard_(std::move(shard)),
       node_(std::move(node)),
-      timer_(env.loop.timer([this] { on_overdue(); })) {}
+      timer_(env.loop.timer([this] { on_overdue(); })),
+      hurry_timer_(env.loop.timer([this] {
+        if (caller_) caller_->close({disk_hangs_ ? "its disk hangs" : "no answer in time"});
+      })) {}
 
 void Line::on_overdue() {
   if (!caller_) return;
@@ -29,24 +46,40 @@ void Line::ask(proto::Request request, Bytes body, Nanos patience, Callback<Resu
   }
   asked_at_ = env_.clock.steady();
   timer_->set(patience);
+  hurry_timer_->cancel();
   caller_->ask(std::move(request), std::move(body),
                [this, done = std::move(done)](Result<Answer> answer) mutable {
                  timer_->cancel();
-                 if (answer) grace_.on_answer();
+                 hurry_timer_->cancel();
+                 if (answer) {
+                   grace_.on_answer();
+                   disk_hangs_ = answer->reply.state().disk_hangs();
+                 }
                  done(std::move(answer));
                });
 }
 
+void Line::hurry(Nanos grace) {
+  if (timer_->is_set()) hurry_timer_->set(disk_hangs_ ? kGraceIfHung : grace);
+}
+
 void ask_all(const Lines& lines, const proto::Request& request, Nanos patience,
              Callback<Answers> done, const Bytes& body) {
-  auto answers = std::make_shared<Answers>(lines.size());
-  const auto one_done =
-      join(lines.size(),
-           [answers, done = std::move(done)](const Status&) mutable { done(std::move(*answers)); });
+  const auto take = gather(lines, std::move(done));
   for (std::size_t i = 0; i < lines.size(); ++i) {
-    lines[i]->ask(request, body, patience, [answers, one_done, i](Result<Answer> answer) {
-      (*answers)[i] = std::move(answer);
-      one_done();
+    lines[i]->ask(request, body, patience, std::bind_front(take, i));
+  }
+}
+
+void ask_enough(const Lines& lines, const proto::Request& request, Nanos patience, Nanos grace,
+                Callback<Answers> done) {
+  const auto take = gather(lines, std::move(done));
+  for (std::size_t i = 0; i < lines.size(); ++i) {
+    lines[i]->ask(request, {}, patience, [=](Result<Answer> answer) {
+      for (Line* other : lines) {
+        if (answer && other->shard() == lines[i]->shard()) other->hurry(grace);
+      }
+      take(i, std::move(answer));
     });
   }
 }

@@ -26,6 +26,9 @@ class Line {
   // taken the call gets the stall grace, if that is longer than `patience`.
   void ask(proto::Request request, Bytes body, Nanos patience, Callback<Result<Answer>> done);
   void hang_up() { caller_.reset(); }  // The copy ends this line's view.
+  // An open request gets at most `grace` more, or next to none if the copy last said that its disk
+  // hangs.
+  void hurry(Nanos grace);
 
  private:
   void on_overdue();
@@ -35,8 +38,10 @@ class Line {
   std::string node_;
   std::optional<Caller> caller_;
   Nanos asked_at_{};
+  bool disk_hangs_ = false;
   wire::StallGrace grace_;
   std::unique_ptr<env::Timer> timer_;
+  std::unique_ptr<env::Timer> hurry_timer_;
 };
 
 using Lines = std::vector<Line*>;
@@ -45,6 +50,10 @@ using Answers = std::vector<Result<Answer>>;  // In the order of the lines.
 // Puts one request to each of at least one line.
 void ask_all(const Lines& lines, const proto::Request& request, Nanos patience,
              Callback<Answers> done, const Bytes& body = {});
+// The same for an order that one copy of each shard is enough for. Once one has obeyed, the others
+// are hurried.
+void ask_enough(const Lines& lines, const proto::Request& request, Nanos patience, Nanos grace,
+                Callback<Answers> done);
 // Fails with the first error, and says how many more there are.
 Status check_all(const Answers& answers);
 // Of `known` and what the copies that answered take to be committed.

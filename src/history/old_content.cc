@@ -31,6 +31,19 @@ std::vector<Extent> gaps_in(const backlog::ExtentSet& set, const Extent& extent)
   return gaps;
 }
 
+Result<std::uint64_t> data_bytes_in(store::Image& image, Extent extent) {
+  std::uint64_t bytes = 0;
+  while (extent.length != 0) {
+    const auto run = image.next_data(extent);
+    TRY(run);
+    if (!*run) break;
+    const std::uint64_t end = std::min((*run)->end(), extent.end());
+    bytes += end - (*run)->offset;
+    extent = {extent.volume, end, extent.end() - end};
+  }
+  return bytes;
+}
+
 Status read_pieces(store::Image& image, Extent extent, PieceVisitor visit) {
   Bytes data;
   std::uint64_t data_end = 0;

@@ -16,6 +16,7 @@ using PieceVisitor = absl::FunctionRef<Status(const Extent&, ByteView data)>;
 backlog::ExtentSet changed_by(std::span<const store::Record> records);
 std::vector<Extent> gaps_in(const backlog::ExtentSet& set, const Extent& extent);
 
+Result<std::uint64_t> data_bytes_in(store::Image& image, Extent extent);
 // Tiles `extent` with its content, in order.
 Status read_pieces(store::Image& image, Extent extent, PieceVisitor visit);
 // The same for what the records change and `saved` lacks, which it adds there. A set that grows too

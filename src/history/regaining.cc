@@ -7,6 +7,7 @@ namespace tidemark::history {
 namespace {
 
 constexpr Nanos kPatience = 1min;
+constexpr std::size_t kListedInJob = 4096;
 
 }  // namespace
 
@@ -63,7 +64,8 @@ void Regaining::pin() {
     return {};
   };
   proto::Request request;
-  request.mutable_pin()->set_snapshot(about().id());
+  about().keeps_only_changes() ? request.mutable_pin()->set_since(about().id())
+                               : request.mutable_pin()->set_snapshot(about().id());
   line_.ask(request, {}, kPatience,
             then([this, create] { worker_.compute(create, then([this] { compare(); })); }));
 }
@@ -93,6 +95,10 @@ void Regaining::compare() {
 }
 
 void Regaining::note(const compare::Differences& found) {
+  if (about().keeps_only_changes()) {
+    for (const Extent& extent : found.extents) listed_.add(extent);
+    return;
+  }
   auto data = found.contested.begin();
   for (const Extent& extent : found.extents) {
     for (std::uint64_t at = extent.offset; at < extent.end(); at = pieces_.back().extent.end()) {
@@ -109,7 +115,9 @@ void Regaining::note(const compare::Differences& found) {
 }
 
 void Regaining::step() {
-  if (pieces_.empty() && !comparer_->place()) return finish();
+  if (pieces_.empty() && !comparer_->place()) {
+    return about().keeps_only_changes() ? list_changes(0, 0) : finish();
+  }
   if (pieces_.empty()) {
     return comparer_->next(then([this](const compare::Differences& found) {
       note(found);
@@ -131,6 +139,37 @@ void Regaining::step() {
   if (!request.has_read_all()) return write(pieces, {});
   line_.ask(request, {}, kPatience,
             then([this, pieces](Answer answer) { write(pieces, std::move(answer.body)); }));
+}
+
+void Regaining::list_changes(int volume, std::uint64_t from) {
+  if (volume == about().volumes_size()) return write_list({});
+  const VolumeId id = volume_id(about().volumes(volume).name());
+  const std::uint64_t size = about().volumes(volume).size();
+  proto::Request request;
+  *request.mutable_list_changes() = range_of({id, from, size - from});
+  line_.ask(request, {}, kPatience, then([=, this](const Answer& answer) {
+              std::uint64_t next = from;
+              for (const proto::Range& range : answer.reply.changes().ranges()) {
+                const Extent changed = extent_of(range);
+                if (changed.volume != id || changed.offset < next || changed.length == 0 ||
+                    !changed.lies_within(size)) {
+                  return then([] {})(Status(fail("the other copy listed another range")));
+                }
+                listed_.add(changed);
+                next = changed.end();
+              }
+              next == from ? list_changes(volume + 1, 0) : list_changes(volume, next);
+            }));
+}
+
+void Regaining::write_list(backlog::Place from) {
+  const std::vector<Extent> extents = backlog::list_union({&listed_}, from, kListedInJob);
+  if (extents.empty()) return finish();
+  auto work = [writer = writer_, extents]() -> Status {
+    for (const Extent& extent : extents) TRY((*writer)->add(extent, {}));
+    return {};
+  };
+  worker_.compute(work, then([this, next = backlog::end_of(extents.back())] { write_list(next); }));
 }
 
 void Regaining::write(std::vector<Piece> pieces, Bytes content) {
@@ -155,7 +194,9 @@ void Regaining::finish() {
   worker_.compute([folder = log_->folder(), writer = writer_] { return (*writer)->finish(folder); },
                   then([this](const std::shared_ptr<Span>& overlay) {
                     const Hold& base = *order_.base->hold();
-                    const Held hold = log_->hold_like(base, base.terms(), overlay);
+                    Hold::Terms terms = base.terms();
+                    terms.only_lists = about().keeps_only_changes();
+                    const Held hold = log_->hold_like(base, terms, overlay);
                     then([&] { std::exchange(done_, {})(hold); })(hold->health());
                   }));
 }

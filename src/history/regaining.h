@@ -1,6 +1,11 @@
 // Copies one named snapshot from the shard's other copy in the site. It compares that with a view
 // of this copy's own, and writes what differs into an overlay. So the two copies need not be at the
-// same cut, and may have any role. Loop thread only. Destroying it cancels it.
+// same cut, and may have any role.
+//
+// Of a snapshot that keeps only its changes, it compares the other copy's present instead. The
+// overlay then just lists what differs, and what had changed there until then.
+//
+// Loop thread only. Destroying it cancels it.
 #pragma once
 
 #include <deque>
@@ -43,6 +48,8 @@ class Regaining {
   void compare();
   void note(const compare::Differences& found);
   void step();
+  void list_changes(int volume, std::uint64_t from);
+  void write_list(backlog::Place from);
   void write(std::vector<Piece> pieces, Bytes content);
   void finish();
 
@@ -56,6 +63,7 @@ class Regaining {
   std::shared_ptr<std::optional<OverlayWriter>> writer_;  // The worker's.
   std::optional<compare::Comparer> comparer_;
   std::deque<Piece> pieces_;  // That differ, in order. No more than the comparer gives at once.
+  backlog::ExtentSet listed_;
   Lifetime lifetime_;
 };
 

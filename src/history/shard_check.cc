@@ -204,6 +204,7 @@ void ShardCheck::settle_next() {
 void ShardCheck::fetch(const Difference& difference, Callback<Bytes> then) {
   proto::Request read;
   *read.mutable_read() = range_of(difference.extent);
+  read.set_marks_lost_blocks(options_.fetch);
   lines_.front()->ask(read, {}, kPatience,
                       [this, length = difference.extent.length,
                        then = std::move(then)](Result<Answer> answer) mutable {
@@ -218,8 +219,8 @@ void ShardCheck::fetch(const Difference& difference, Callback<Bytes> then) {
 void ShardCheck::repair(const Difference& difference) {
   proto::Request mend;
   *mend.mutable_mend() = range_of(difference.extent);
-  Lines copies;
-  for (const std::size_t copy : difference.copies) copies.push_back(lines_[copy]);
+  // Also the sound ones, which then list it as changed: a backup may have it from another.
+  const Lines copies(lines_.begin() + 1, lines_.end());
   auto on_mended = [this](const Answers& answers) {
     if (Status mended = check_all(answers); !mended) return finish(std::move(mended));
     report(true);

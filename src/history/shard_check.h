@@ -14,9 +14,9 @@ struct CheckOptions {
   std::uint64_t rate = 0;     // Bytes a second that each copy of a shard reads. Zero: no limit.
   bool repair = false;        // Where the source is not in doubt,
   bool trust_source = false;  // or there too.
-  bool fetch = false;         // In place of a repair, each finding gets the source's bytes.
-  bool resumes = false;       // Leaves out what an interrupted run has found equal.
-  bool is_quick = false;      // Leaves out where the stored checksums agree.
+  bool fetch = false;     // In place of a repair, each finding gets the source's bytes or marks.
+  bool resumes = false;   // Leaves out what an interrupted run has found equal.
+  bool is_quick = false;  // Leaves out where the stored checksums agree.
 };
 
 struct Finding {

@@ -91,8 +91,8 @@ void ShelfLeveller::regain_next(const proto::State& partner) {
   }
   if (!next) return;
   wanted_.at(next->id()).obstacle.clear();
-  Held base = shelf_.hold_next_after(*next);
-  if (!base) base = past_.hold(*present, terms_of(*next));
+  Held base = next->keeps_only_changes() ? nullptr : shelf_.hold_next_after(*next);
+  if (!base) base = past_.hold(*present, {terms_of(*next).volumes, Hold::Kind::kSnapshot});
   regaining_.emplace(env_, past_, worker_,
                      Regaining::Order{copy_.shard, line_->node(), *next, copy_.make_view(base, {}),
                                       copy_.spare_bytes},
@@ -138,6 +138,7 @@ bool ShelfLeveller::is_safe_on_partner(const std::string& name, Nanos since) {
 
 void ShelfLeveller::describe(admin::proto::ShardStatus& status) const {
   for (const Wanted& wanted : std::views::values(wanted_)) {
+    if (wanted.about.keeps_only_changes()) continue;  // Its loss costs only time.
     admin::proto::History::Snapshot& lacking = *status.mutable_history()->add_lacking_snapshots();
     lacking = outline_of(wanted.about);
     lacking.set_obstacle(wanted.obstacle);

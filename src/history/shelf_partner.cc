@@ -47,14 +47,14 @@ void Shelf::learn_from(const std::vector<proto::NamedSnapshot>& theirs) {
 }
 
 bool Shelf::lacks(const proto::NamedSnapshot& theirs) const {
-  if (theirs.volumes().empty() || theirs.keeps_only_changes() || theirs.is_being_made() ||
-      !check_snapshot_name(theirs.name())) {
+  if (theirs.volumes().empty() || theirs.is_being_made() || !check_snapshot_name(theirs.name())) {
     return false;
   }
   return std::ranges::none_of(entries_, [&](const Entry& entry) {
     const proto::NamedSnapshot& own = entry.about;
     return own.id() == theirs.id() &&
-           (own.is_deleted() || own.has_expired() || own.keeps_only_changes() ||
+           (own.is_deleted() || own.has_expired() ||
+            (own.keeps_only_changes() && !theirs.keeps_only_changes()) ||
             present_part_of(entry).volumes_size() >= theirs.volumes_size());
   });
 }

@@ -125,7 +125,32 @@ DrillStatus SiteDrill::summarize() const {
   auto has_it = [&](const std::string& shard) { return status.node_of.contains(shard); };
   status.is_whole =
       std::ranges::all_of(shards_of(&status.point), has_it) && drills == status.node_of.size();
+  add_missing_parts(status);
   return status;
+}
+
+void SiteDrill::add_missing_parts(DrillStatus& status) const {
+  std::set<std::string> missing;
+  for (std::size_t i = 0; i < states_.size(); ++i) {
+    const std::string& shard = lines_.all()[i]->shard();
+    const bool was_started = (!status.node_of.empty() && has_shard(status.point, shard)) ||
+                             (state_of(i) != nullptr && state_of(i)->has_noted_drill());
+    if (was_started && !status.node_of.contains(shard)) missing.insert(shard);
+  }
+  std::set<std::string> unexplained = missing;
+  for (std::size_t i = 0; i < states_.size(); ++i) {
+    const Line& line = *lines_.all()[i];
+    const proto::State* state = state_of(i);
+    if (state == nullptr && missing.contains(line.shard()))
+      status.silent_runners.insert(line.node());
+    if (state == nullptr || state->has_drill() || !state->drill_ended_because().empty()) {
+      unexplained.erase(line.shard());
+    }
+  }
+  for (const std::string& shard : unexplained) {
+    status.problems.push_back(
+        shard + ": its drill is gone, as after a restart of its node, or never began");
+  }
 }
 
 bool SiteDrill::holds_past(std::size_t line, const proto::Point& past) const {
@@ -135,10 +160,15 @@ bool SiteDrill::holds_past(std::size_t line, const proto::Point& past) const {
          std::ranges::count(nodes->second, lines_.all()[line]->node()) > 0;
 }
 
-// For each shard its home, or else another copy. After a failure, the one with the latest news.
+// For each shard its home, unless another copy is sounder or has more. After a failure, the one
+// with the latest news.
 Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
   std::map<std::string, std::size_t> chosen;
   std::map<std::string, std::string> objections;
+  auto merit = [&](const proto::State& state) {
+    return std::tuple(!state.disk_hangs(), -evicted_from(state, past),
+                      attempts_ > 0 ? state.newest().number() : 0);
+  };
   for (std::size_t i = 0; i < states_.size(); ++i) {
     const Line& line = *lines_.all()[i];
     const proto::State* state = state_of(i);
@@ -150,8 +180,7 @@ Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
           fmt::format("{} on {} {}", line.shard(), line.node(),
                       state->is_standby() ? "does not hold that cut yet" : "is not a standby"));
     } else if (auto& best = chosen.emplace(line.shard(), i).first->second;
-               evicted_from(*state, past) < evicted_from(*state_of(best), past) ||
-               (attempts_ > 0 && state->newest().number() > state_of(best)->newest().number())) {
+               merit(*state) > merit(*state_of(best))) {
       best = i;
     }
   }
@@ -236,6 +265,13 @@ void SiteDrill::begin(const DrillStatus& status) {
     return finish(fail("{} drill is running at cut {}, and was written to: stop it first",
                        status.is_whole ? "another" : "part of a", status.point.cut().number()));
   }
+  // A later attempt finds what an earlier one began.
+  if (!status.silent_runners.empty() && attempts_ == 0) {
+    return finish(
+        fail("{} does not answer, and has a drill that may have been written to: wait for that "
+             "node, or run `tidemark drill stop --yes` first",
+             *status.silent_runners.begin()));
+  }
   std::optional<proto::Point> past = past_;
   const bool fits = past ? is_same(past->cut(), status.point.cut()) : shows_the_present(status);
   // A clone of some databases is not all that its cut has.
@@ -308,8 +344,20 @@ void SiteDrill::export_views(const Lines& lines) {
       status.id_of[lines[i]->shard()] = drill.id();
       status.lacking_volumes.insert(drill.point().evicted().begin(), drill.point().evicted().end());
     }
-    finish(status);
+    tell_the_other_copies(status);
   });
+}
+
+void SiteDrill::tell_the_other_copies(const DrillStatus& status) {
+  Lines others = lines_where([](const proto::State&) { return true; });
+  std::erase_if(others, [&](const Line* line) {
+    const auto node = status.node_of.find(line->shard());
+    return node == status.node_of.end() || node->second == line->node();
+  });
+  if (others.empty()) return finish(status);
+  proto::Request note;
+  note.set_note_drill(true);
+  ask_all(others, note, kPatience, [this, status](const Answers&) { finish(status); });
 }
 
 void SiteDrill::retry(const Error& error) {
@@ -333,7 +381,7 @@ void SiteDrill::stop(bool may_discard, Callback<Status> done) {
   proto::Request order;
   order.set_stop_drill(may_discard ? UINT64_MAX : 0);
   const Lines lines = lines_where([](const proto::State& state) {
-    return state.has_drill() || !state.drill_ended_because().empty();
+    return state.has_drill() || state.has_noted_drill() || !state.drill_ended_because().empty();
   });
   if (lines.empty()) return done({});
   ask_all(lines, order, kPatience,
@@ -444,7 +492,7 @@ void SiteDrill::reserve_on(const Lines& lines, proto::Request order, Callback<St
     order.set_marks_lost_blocks(true);
     left.empty() ? done({}) : reserve_on(left, order, std::move(done));
   };
-  ask_all(lines, order, kHistoryPatience, std::move(count));
+  ask_enough(lines, order, kHistoryPatience, kHistoryPatience, std::move(count));
 }
 
 }  // namespace tidemark::history

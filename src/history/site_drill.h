@@ -22,8 +22,9 @@ struct DrillStatus {
   std::uint64_t written_bytes = 0;
   std::uint64_t used_bytes = 0;
   std::size_t silent_copies = 0;
-  std::vector<std::string> problems;  // Copies that are silent, or whose drill has ended.
-  std::vector<proto::Point> points;   // As Timetable lists them.
+  std::set<std::string> silent_runners;  // The nodes of those that have started a part of it.
+  std::vector<std::string> problems;     // Copies that are silent, or whose drill has ended.
+  std::vector<proto::Point> points;      // As Timetable lists them.
   std::vector<proto::Point> partial_points;
   std::uint64_t history_bytes = 0;
 
@@ -45,7 +46,8 @@ class SiteDrill {
 
   void inspect(Callback<DrillStatus> done);
   // At the committed cut, or at a point of the history. A whole drill of just that is left as it
-  // is, and any other is replaced. Fails if something was written to either.
+  // is, and any other is replaced. Fails if something was written to either, or a silent
+  // node has a part.
   void start(std::optional<PointName> at, Callback<Result<DrillStatus>> done);
   // The same for a writable clone of a snapshot, which always replaces another drill.
   void start_from(const SnapshotStatus& snapshot, Callback<Result<DrillStatus>> done);
@@ -72,6 +74,8 @@ class SiteDrill {
   void agree_on_cut(const Lines& lines);
   void pin(const Lines& lines, const proto::Pin& pin, const wire::CutName& cut);
   void export_views(const Lines& lines);
+  void tell_the_other_copies(const DrillStatus& status);
+  void add_missing_parts(DrillStatus& status) const;
   Status check_holders();
   void await_holders(bool is_pledge, Callback<Status> done);
   Lines lines_where(absl::FunctionRef<bool(const proto::State&)> is_concerned) const;

@@ -17,6 +17,7 @@ struct SnapshotOrder {
   // It will be asked for by name. So refuse one that a silent copy may have for a deleted snapshot.
   bool needs_a_free_name = false;
   bool is_of_second_copies = false;  // The site is a promoted source, which commits among those.
+  bool may_be_partial = false;       // It leaves out any database that its cut lacks.
 };
 
 // What a promoted source's second copies say as standbys. The owners then say nothing.
@@ -30,7 +31,8 @@ class SiteSnapshots {
   // On every copy that has the cut, and at least one of each shard. Code EEXIST if the name is
   // taken.
   void create(SnapshotOrder order, Callback<Result<SnapshotStatus>> done);
-  // Gives the list from before. A copy that is silent hears of it later, from the other.
+  // Gives the list from before. A copy that is silent, or cannot store the deletion, is among its
+  // problems, and hears of it later from the other.
   // Code ENOENT if there is none.
   void remove(const std::string& name, bool keeps_changes, Callback<Result<SnapshotList>> done);
 
@@ -47,7 +49,11 @@ class SiteSnapshots {
   // Of a shard that it needs and that is not among `lines`: why.
   Status check_every_shard(const Lines& lines) const;
   Lines those_that_agreed(const Lines& lines, const Answers& answers);
-  void delete_ids(const std::vector<std::uint64_t>& ids, bool keeps_changes, Callback<Status> done);
+  using Problems = std::vector<std::string>;
+  void delete_ids(const std::vector<std::uint64_t>& ids, bool keeps_changes,
+                  Callback<Result<Problems>> done);
+  bool learns_later(const Line* line, const Lines& obeyed, const proto::DeleteSnapshots& order);
+  Result<Answer>& state_of(const Line* line);
   void retry(const Error& error);
   void finish(Result<SnapshotStatus> outcome);
 

@@ -26,6 +26,7 @@ class Snapshot : public std::enable_shared_from_this<Snapshot> {
   void stop_tracking();
   bool tracks_changes() const { return tracks_changes_; }
   Status health() const;
+  ViewLimits raise_limits(ViewLimits least) { return view_->raise_limits(least); }  // Until end().
   std::uint64_t scratch_bytes() const { return view_ ? view_->scratch_bytes() : 0; }
   // Fails all work that is not done yet, and all later work.
   void end(const Error& reason);

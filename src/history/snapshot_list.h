@@ -10,7 +10,7 @@ namespace tidemark::history {
 
 struct SnapshotStatus {
   proto::NamedSnapshot about;                                // But for what is of one copy.
-  std::map<std::string, std::vector<std::string>> nodes_of;  // By shard: that have it, home first.
+  std::map<std::string, std::vector<std::string>> nodes_of;  // By shard: that have it, best first.
   std::map<std::string, std::uint64_t> sizes;                // Of the volumes that those have.
   std::set<std::string> removed_volumes;                     // From the group, since.
   std::map<std::string, std::string> lacking_shards;         // With the reason.

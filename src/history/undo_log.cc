@@ -46,6 +46,24 @@ bool UndoLog::has_holds() const {
   return !holds_.empty();
 }
 
+bool UndoLog::has_views() const {
+  const std::scoped_lock lock(mutex_);
+  return std::ranges::any_of(
+      holds_, [](const auto& one) { return one->terms().kind == Hold::Kind::kView; });
+}
+
+bool UndoLog::saves_more_for(const Hold& hold) const {
+  std::set<VolumeId> volumes = hold.terms().volumes;
+  for (const Held& other : contents().holds) {
+    if (other->terms().kind == Hold::Kind::kView || other->terms().only_lists ||
+        other->layer() < hold.layer()) {
+      continue;
+    }
+    std::erase_if(volumes, [&](VolumeId volume) { return other->has(volume); });
+  }
+  return hold.has_begun() && !volumes.empty();
+}
+
 std::uint64_t UndoLog::bytes_only_for_views(const Hold& hold) const {
   std::set<VolumeId> volumes = hold.terms().volumes;
   std::uint64_t bytes = 0;

@@ -43,6 +43,9 @@ class UndoLog {
   std::uint64_t disk_bytes(std::uint64_t from = 0, std::uint64_t until = Hold::kNotBegun) const;
   std::uint64_t content_bytes(const Hold& hold, VolumeId volume) const;  // That it relies on.
   bool has_holds() const;
+  bool has_views() const;
+  // Whether less would be saved from now on without that hold, and any other view's.
+  bool saves_more_for(const Hold& hold) const;
   // The content since that hold which no point or snapshot needs.
   std::uint64_t bytes_only_for_views(const Hold& hold) const;
 

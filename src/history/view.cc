@@ -50,6 +50,12 @@ Status View::health() const {
   return hold_->health();
 }
 
+ViewLimits View::raise_limits(ViewLimits least) {
+  most_disk_bytes_ = std::max(most_disk_bytes_.load(), least.disk_bytes);
+  most_memory_bytes_ = std::max(most_memory_bytes_.load(), least.memory_bytes);
+  return {most_disk_bytes_, most_memory_bytes_};
+}
+
 Status View::break_on_error(Status status) {
   if (!status && !is_broken_) {
     broken_because_ = status.error();
@@ -59,9 +65,9 @@ Status View::break_on_error(Status status) {
 }
 
 Status View::check_memory() const {
-  if (patches_.memory_bytes() + written_.memory_bytes() <= limits_.memory_bytes) return {};
+  if (patches_.memory_bytes() + written_.memory_bytes() <= most_memory_bytes_) return {};
   return fail("it needs more memory than history.view_memory ({})",
-              config::format_size(limits_.memory_bytes));
+              config::format_size(most_memory_bytes_));
 }
 
 Status View::before_apply(store::Image& /*image*/, std::span<const store::Record> records) {
@@ -81,7 +87,8 @@ Error too_large(const ViewLimits& limits) {
 }
 
 Status View::append(const Extent& extent, ByteView data) {
-  if (scratch_bytes_ + data.size() > limits_.disk_bytes) return std::unexpected(too_large(limits_));
+  if (scratch_bytes_ + data.size() > most_disk_bytes_)
+    return std::unexpected(too_large({most_disk_bytes_}));
   TRY(check_memory());
   if (!scratch_) {
     auto file = make_scratch_();
@@ -220,7 +227,10 @@ Status View::mend(store::Image& image, const Extent& extent, ByteView data, Reco
     const store::Change change = store::Change{extent, data}.slice(gap.offset, gap.end());
     Mended mended(image, change);
     const Extent cells = store::whole_cells(gap);
-    TRY(recorder.before_mend(hold_->lsn(), mended, {&cells, 1}));
+    // A block that cannot be read has shown nothing, so earlier moments gain it.
+    Bytes old(gap.length, '\0');
+    const bool is_readable = image.read(gap.volume, gap.offset, old).has_value();
+    TRY(recorder.before_mend(hold_->lsn(), is_readable ? image : mended, {&cells, 1}));
     TRY(image.mend(gap, change.data));
   }
   return image.sync();

@@ -31,7 +31,8 @@ class View final : public store::ApplyObserver {
         hold_(hold),
         rewind_(log, hold),
         make_scratch_(std::move(make_scratch)),
-        limits_(limits) {}
+        most_disk_bytes_(limits.disk_bytes),
+        most_memory_bytes_(limits.memory_bytes) {}
 
   // Only mend() needs it to observe.
   Rounding rounding() const override { return Rounding::kExact; }
@@ -57,11 +58,12 @@ class View final : public store::ApplyObserver {
     return rewind_.changed_since(earlier, within, most);
   }
   // Gives the live image `data` wherever it has not changed since the view's moment, durably.
-  // The undo log gets the mended blocks too, so that lists of changes name them.
+  // Earlier moments keep what they showed, and lists of changes name it.
   Status mend(store::Image& image, const Extent& extent, ByteView data, Recorder& recorder);
 
   // Any thread.
   Status health() const;
+  ViewLimits raise_limits(ViewLimits least);  // Gives those that it then has.
   const Held& hold() const { return hold_; }
   void abandon() { log_->release(hold_); }
   std::uint64_t scratch_bytes() const { return scratch_bytes_; }
@@ -78,7 +80,8 @@ class View final : public store::ApplyObserver {
   Rewind rewind_;
   MakeScratch make_scratch_;
   std::shared_ptr<env::File> scratch_;
-  ViewLimits limits_;
+  std::atomic<std::uint64_t> most_disk_bytes_;
+  std::atomic<std::uint64_t> most_memory_bytes_;
   Patchwork patches_;           // Its own writes, and below those the kept cuts.
   backlog::ExtentSet written_;  // By records.
   std::vector<std::shared_ptr<env::File>> kept_files_;

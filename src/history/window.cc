@@ -58,7 +58,6 @@ bool has_later_turn_before(const config::History& settings, const wire::CutName&
 Window::Window(env::Env env, Past& past, env::Worker& cleaner, const config::History& settings,
                Copy copy, const Recovered& found)
     : env_(env), past_(past), cleaner_(cleaner), settings_(settings), copy_(std::move(copy)) {
-  settings_.interval = interval_of(settings);
   if (settings_.window == 0ns) return;
   for (const auto& span : found.spans) {
     const proto::LayerHeader& header = span->header();
@@ -184,7 +183,7 @@ void Window::on_cut(const proto::Point& point, Lsn lsn, bool is_stop,
   const wire::CutName& cut = point.cut();
   const std::uint64_t newest = std::max(last_round_.number(), last_stop_.number());
   if (cut.number() < newest) return;
-  if (cut.number() % stride_of(settings_.interval) == 0 &&
+  if (cut.number() % stride_of(interval_of(settings_)) == 0 &&
       !is_same_turn(settings_, cut, last_round_)) {
     last_round_ = cut;
   }
@@ -250,6 +249,10 @@ void Window::expire() {
     note_loss(steps_[0].hold->health().error().message);
     paused_until_ = env_.clock.steady() + kPauseAfterDrop;
     drop_oldest();
+  }
+  if (settings_.window == 0ns && end_pledge_if_due()) {
+    while (!steps_.empty()) drop_oldest();
+    loss_.Clear();
   }
   if (pledged_until_ || env_.clock.steady() < reserved_until_) return;
   while (steps_.size() > 1 && is_past_window(1)) drop_oldest();

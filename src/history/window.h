@@ -43,7 +43,7 @@ class Window {
     std::function<bool(const proto::PastVolume&)> has_changed_unseen;
   };
 
-  // Takes up the points that the undo log has whole.
+  // Takes up the points that the undo log has whole. It follows changes of `settings`.
   Window(env::Env env, Past& past, env::Worker& cleaner, const config::History& settings, Copy copy,
          const Recovered& found);
 
@@ -94,7 +94,7 @@ class Window {
   Past& past_;
   UndoLog& log_ = *past_.log();
   env::Worker& cleaner_;
-  config::History settings_;
+  const config::History& settings_;
   Copy copy_;
   std::deque<Step> steps_;
   std::uint64_t epoch_ = 0;

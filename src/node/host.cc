@@ -154,6 +154,13 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   add_copies_given_up(config_, next.config, node_->record(), changes);
   add_local_copies_given_up(config_, next.config, node_->record().epoch(), changes);
   add_local_copies(config_, next.config, node_->record().epoch(), changes);
+  for (const auto& [shard, unused] : config_.shards) {
+    const auto written = node_->drill_ended_by(next.config, shard);
+    if (!written) continue;
+    const std::string line = fmt::format("end the drill of shard {} on {}", shard, name());
+    *written == 0 ? changes.add_changes(line)
+                  : changes.add_removals(line + ", and discard what was written to it");
+  }
   add_adopters(config_, next.config, changes);
   add_hosts_of_namesakes(config_, next.config, keeper_.edition(), node_->record().epoch(), changes);
   return Rehearsal{std::move(changes), std::move(*check_room)};

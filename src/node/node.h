@@ -45,6 +45,10 @@ class Node : public nbd::Catalog {
   // Ends their clients, and takes no more until the next config: their names are others' by now.
   void withdraw(const std::set<std::string>& volumes);
   bool is_reloading() const;
+  std::optional<std::uint64_t> drill_ended_by(const config::Config& next,
+                                              const std::string& shard) const {
+    return shards_.contains(shard) ? shards_.at(shard)->drill_ended_by(next) : std::nullopt;
+  }
   void dismiss(wire::ShardId shard) { membership_->dismiss(shard); }
   bool is_stopping() const { return is_stopping_; }
 

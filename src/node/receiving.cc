@@ -225,7 +225,7 @@ Status Receiving::start() {
     first_channel_ = replica_->inbox().durable().channel();
     room_timer_->set(kRoomInterval);
   }
-  return disk.history().follow(replica_->inbox(), is_second_copy);
+  return disk.history().follow(replica_->inbox(), replica_->vitals(), is_second_copy);
 }
 
 void Receiving::store_commitment(const ship::Commitment& commitment, Callback<> done) {
@@ -397,7 +397,7 @@ Status Receiving::take_layout(const ship::proto::Layout& theirs) {
       wire::same(std::exchange(stored_owner_, copy_.last_move()), copy_.last_move());
   wire::add_moves_of(*state().mutable_record()->mutable_epoch(), copy_.record.epoch());
   const bool is_as_assumed = ship::same(next, copy_.layout()) && is_same_owner;
-  const bool has_same_volumes = ship::same_but_for_restores(next, copy_.layout());
+  const bool has_same_volumes = ship::has_same_files(next, copy_.layout());
   *state().mutable_layout() = next;
   if (is_as_assumed && unstored_layouts_ == 0) {
     promoted_place_.on_owners_call();
@@ -406,7 +406,7 @@ Status Receiving::take_layout(const ship::proto::Layout& theirs) {
   if (!has_same_volumes) {
     copy_.change_role({"the shard's volumes have changed"});
   } else if (!is_as_assumed) {
-    // It keeps its role, and so the views that the restore reads from.
+    // It keeps its role, and so its drill, and the views that a restore reads from.
     copy_.hang_up();
     replica_->set_layout(next);
     ++unstored_layouts_;

@@ -101,6 +101,7 @@ void ShardDisk::open(Job meanwhile, Callback<Status> done) {
   store_->set_events({});
   workers_->halt([this, meanwhile = std::move(meanwhile), done = std::move(done)]() mutable {
     errands_.reset();
+    drill_notes_ = history_->drill_notes();
     history_.reset();
     mender_.reset();
     store_.reset();
@@ -147,6 +148,7 @@ Status ShardDisk::adopt(Result<Opened> opened) {
       env_, *store_, config_, node_, shard_, folder_,
       [this]() -> const auto& { return state_.layout(); },
       std::bind_front(&ShardDisk::has_other_file, this), keepers_);
+  history_->drill_notes() = drill_notes_;
   if (Status loaded = history_->load(std::move(opened->origins)); !loaded) {
     history_.reset();
     mender_.reset();

@@ -117,6 +117,7 @@ class ShardDisk {
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<mend::Mender> mender_;
   std::unique_ptr<history::Keeper> history_;  // While there is a store.
+  history::Keeper::DrillNotes drill_notes_;   // While there is none.
   std::shared_ptr<rejoin::SetAside> set_aside_;
   std::shared_ptr<rejoin::SetAside> unpromoted_;
   std::set<std::string> occupied_;

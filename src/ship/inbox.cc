@@ -96,6 +96,7 @@ void Inbox::append(const Pieces& pieces, ByteView data, const proto::Progress& a
   for (const auto& [extent, is_zero, checksum] : pieces.list) {
     if (is_zero) {
       store_.append_zero(extent);
+      if (on_trim_) on_trim_(extent);
     } else {
       store_.append_write(extent.volume, extent.offset, {data.substr(0, extent.length), checksum});
       data.remove_prefix(extent.length);

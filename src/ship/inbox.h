@@ -47,6 +47,9 @@ class Inbox {
 
   bool has_room(const Pieces& pieces) const;
   void append(const Pieces& pieces, ByteView data, const proto::Progress& after);
+  void watch_trims(Callback<const Extent&> on_trim) {
+    on_trim_ = std::move(on_trim);
+  }  // Once appended.
   void on_store_progress();
   // Takes a later record of the same epoch.
   void on_record(const wire::SiteRecord& record);
@@ -100,6 +103,7 @@ class Inbox {
   env::Env env_;
   store::Store& store_;
   Events events_;
+  Callback<const Extent&> on_trim_;
   Commitment known_;
   Commitment stored_;
   bool is_open_ = false;

@@ -24,7 +24,8 @@ void note_withheld_until(proto::Volume& volume, Lsn until);
 // Null if there is none.
 const proto::Volume* find_volume(const proto::Layout& layout, const std::string& name);
 bool same(const proto::Layout& a, const proto::Layout& b);
-bool same_but_for_restores(proto::Layout a, proto::Layout b);
+// The same volumes at the same present sizes, whatever their pasts.
+bool has_same_files(const proto::Layout& a, const proto::Layout& b);
 Terms terms_of(std::string shard, wire::Epoch epoch, proto::Layout layout);
 
 // The volumes as they were at `lsn`, as if they had always been so. A half-restored one is

@@ -37,6 +37,7 @@ class Replica {
 
   ship::Inbox& inbox() const { return *inbox_; }
   bool is_sick() const { return vitals_ && vitals_->is_sick(); }
+  const ship::Vitals& vitals() const { return *vitals_; }
   bool is_cramped() const { return is_cramped_; }
   void set_cramped(bool is_cramped);  // Its acks then call it sick, though it keeps the stream.
   const ship::Terms& terms() const { return terms_; }

@@ -132,6 +132,24 @@ TEST(ChangedBlocks, AreNoneWithoutWritesAndAllThatHasGrown) {
   EXPECT_EQ(rig.dirty_bytes, 2 * (64 * kKiB));  // From each copy.
 }
 
+TEST_P(ChangedBlocksSeeds, OutlastTheReplacementOfBothDisksInTurn) {
+  Backups rig(GetParam(), simulator::Shape{.east_nodes = 1, .shards = 1, .data_bytes = 4 * kMiB});
+  ASSERT_OK(rig.start(kLightLoad));
+  ASSERT_OK(rig.back_up());
+  for (const char* node : {"west-0", "west-1"}) {
+    rig.run_for(1s);
+    rig.hosts().wipe(node);
+    rig.hosts().start(node);
+    rig.run_for(8s);
+  }
+  rig.machine("west-0").power_cut();
+  rig.hosts().start("west-0");
+  ASSERT_OK(rig.catch_up());
+  ASSERT_OK(rig.back_up());
+  EXPECT_GT(rig.dirty_bytes, 0);
+  EXPECT_LT(rig.dirty_bytes, 4 * kMiB);  // Of twice that, as both copies are read.
+}
+
 TEST_P(ChangedBlocksSeeds, MissNothingAcrossAPromotionThatGoesBackAndTheReturn) {
   Backups rig(GetParam(), with_history());
   ASSERT_OK(rig.start(kLightLoad));

@@ -189,6 +189,41 @@ TEST_P(VerifySeeds, RepairsWithoutUndoingNewerWrites) {
   EXPECT_THAT(findings, IsEmpty());
 }
 
+TEST(Verify, ARepairChangesNoSnapshotAndIsInEachCopysNextListOfChanges) {
+  constexpr std::uint64_t kOffset = 40 * kKiB;
+  Rig rig(1, simulator::Shape{.east_nodes = 1, .shards = 1, .is_prefilled = true});
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.catch_up());
+  rig.run_for(10s);
+  const std::string folder = simulator::folder_of("s0");
+  rig.machine("west-0").kill();
+  fake::Disk& disk = rig.machine("west-0").disk();
+  disk.flip_bit(folder + "/volumes/s0.data", kOffset);
+  ASSERT_OK(disk.open(folder + "/trust-volume-s0.data", env::OpenMode::kCreate));
+  rig.hosts().start("west-0");
+  rig.run_for(20s);
+  const SnapshotStatus before = rig.create({"before"}).value();
+  const Bytes content = rig.read(before, "west-0", "s0.data").value();
+  const DrillStatus drill = rig.start_drill().value();
+  const Images drilled = rig.read(drill).value();
+
+  std::vector<Finding> findings;
+  rig.verify({.repair = true}, findings);
+  ASSERT_EQ(findings.size(), 1);
+  EXPECT_TRUE(rig.read(before, "west-0", "s0.data").value() == content);
+  EXPECT_TRUE(rig.read(drill).value() == drilled);
+  const SnapshotStatus after = rig.create({"after"}).value();
+  for (const char* node : {"west-0", "west-1"}) {
+    EXPECT_TRUE(rig.read(after, node, "s0.data").value() != content);
+    const auto volume =
+        rig.hosts().node(node)->open(changes_export_name(after.about, before.about, "s0.data"));
+    const auto runs = rig.wait_for<Result<std::vector<nbd::Run>>>(
+        [&](auto done) { volume.value()->bitmap()->status(kOffset, 512, done); });
+    EXPECT_FALSE(runs.value().at(0).is_hole) << node;
+  }
+  EXPECT_EQ(count_disputed(rig.machine("west-1").disk(), folder), 0);
+}
+
 TEST_P(VerifySeeds, AQuickRunRaisesNoFalseAlarmUnderLoad) {
   Rig rig(GetParam(), simulator::Shape{.is_prefilled = true});
   ASSERT_OK(rig.start());

@@ -455,6 +455,30 @@ TEST_F(TwoImagesOnASmallDisk, NoHostIsLeftBehindByACommitThatLeavesNoRoomToGoBac
   EXPECT_OK(await_behind({"s1"}));
 }
 
+TEST_F(TwoImagesOnASmallDisk, ATrimOfMoreThanItCanSaveIsNotCommittedAlsoAfterARestart) {
+  leave_s1_behind();
+  leave_free(kBytes * 3 / 4);
+  cluster.traffic().client("east", "s0").zero({1, 0, kBytes}, false);
+  cluster.run_for(5s);
+  EXPECT_TRUE(west().is_promotable);
+  cluster.hosts().start("west-0");
+  cluster.run_for(10s);
+  lose_the_source();
+  expect_the_whole_image();
+}
+
+TEST_F(TwoImagesOnASmallDisk, ATrimOfHolesIsCommitted) {
+  cluster.traffic().client("east", "s0").zero({1, 0, kBytes}, false);
+  ASSERT_OK(cluster.catch_up());
+  leave_s1_behind();
+  leave_free(kBytes * 3 / 4);
+  cluster.traffic().client("east", "s0").zero({1, 0, kBytes}, false);
+  cluster.run_for(3s);
+  EXPECT_OK(cluster.await("a commit", [&, last = cluster.oracle().committed_cut()] {
+    return cluster.oracle().committed_cut() > last;
+  }));
+}
+
 TEST_F(TwoImagesOnASmallDisk, TheHostsReturnEndsTheWait) {
   leave_s1_behind();
   send_a_backlog();

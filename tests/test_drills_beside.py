@@ -1,0 +1,48 @@
+"""A drill keeps its writes beside other work."""
+
+from drills import connect, start_drill, write_and_replicate
+from harness import Lab, wait_until
+from steps import BLOCK, MAIL, edit, small_lab
+
+
+def test_a_drill_outlasts_a_restore_at_the_source(lab: Lab) -> None:
+    small_lab(lab, hosts=2)
+    write_and_replicate(lab, b"older")
+    uri = start_drill(lab)["db000.data"]
+    drill = connect(uri)
+    drill.pwrite(MAIL, 0)
+    lab.wipe("east-0")
+    lab.start("east-0")
+    wait_until(lambda: "disk-lost" in lab.status("east")["problem_codes"], "the loss to show")
+    lab.tidemark("restore", site="east", yes=True)
+    write_and_replicate(lab, b"newer")
+    lab.wait_until_on_every_copy()
+    assert drill.pread(BLOCK, 0) == connect(uri).pread(BLOCK, 0) == MAIL
+
+
+def test_a_reload_discards_a_drills_writes_only_if_it_must_and_with_yes(lab: Lab) -> None:
+    small_lab(lab, hosts=1, set=["history.window=1h", "history.view_size=1GiB"])
+    drill = connect(start_drill(lab)["db000.data"])
+    drill.pwrite(MAIL, 0)
+    edit(lab, 'view_size = "1GiB"', 'view_size = "2GiB"')
+    lab.tidemark("reload", site="east")
+    write_and_replicate(lab, b"newer")
+    edit(lab, 'size = "16MiB"', 'size = "32MiB"')
+    refused = lab.tidemark("reload", site="east", check=False)
+    assert refused.returncode == 1 and "end the drill of shard mbx000" in refused.stdout
+    assert drill.pread(BLOCK, 0) == MAIL
+    lab.tidemark("reload", site="east", yes=True)
+    assert "its drill ended: a reload" in lab.tidemark("drill", "status", site="west").stderr
+
+
+def test_a_drill_on_a_node_that_is_cut_off_is_given_up_only_with_yes(lab: Lab) -> None:
+    small_lab(lab, hosts=2)
+    uri = start_drill(lab)["db000.data"]
+    connect(uri).pwrite(MAIL, 0)
+    lab.isolate("west-0" if "west-0" in uri else "west-1")
+    lab.wait_until_replicated()
+    for verb in "start", "stop":
+        refused = lab.tidemark("drill", verb, site="west", check=False)
+        assert refused.returncode == 1 and "--yes" in refused.stderr
+    lab.tidemark("drill", "stop", site="west", yes=True, check=False)
+    assert connect(start_drill(lab)["db000.data"]).pread(BLOCK, 0) == bytes(BLOCK)
