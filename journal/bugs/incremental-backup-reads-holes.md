@@ -1,4 +1,4 @@
-# An incremental backup reads empty space (N86)
+# An incremental backup reads empty space
 
 **Found by** the tester of clients, on dd823161.
 
@@ -6,6 +6,8 @@
 
 **Cause.** `copy_volume` in `tidemark-backup` reads every changed run, and never asks which are holes.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** It asks for the allocation too, and zeroes each changed cluster that lies in a hole. The read-back checks those in the file's tables.
 
-**Test.** `test_an_incremental_backup_is_no_slower_than_a_full_one`, expected to fail.
+**Cost.** One more listing of each volume.
+
+**Test.** `test_an_incremental_backup_reads_no_holes`, which counts bytes and not seconds.

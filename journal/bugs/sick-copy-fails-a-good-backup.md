@@ -1,4 +1,4 @@
-# One sick standby disk makes a good backup exit 1 (N90)
+# One sick standby disk makes a good backup exit 1
 
 **Found by** the tester of clients, on dd823161.
 
@@ -8,6 +8,7 @@ left the previous list of changes behind.
 **Cause.** `SiteSnapshots::delete_ids` fails if any copy that answers does, even one that never had the snapshot. `tidemark-backup` runs that deletion
 under `set -e`, after the backup is in place.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** A copy that cannot store a deletion counts like a silent one, if it never kept the snapshot or the other copy has stored the deletion: it learns of it from that.
+The script prints its folder before it tidies up, does not fail for that, and deletes every earlier snapshot of its chain.
 
-**Test.** `test_a_backup_that_is_whole_exits_with_0`, expected to fail.
+**Tests.** `test_a_backup_that_is_whole_exits_with_0`, `SickCopy.ADeletionNeedsOneCopyThatCanStoreIt`.
