@@ -12,6 +12,7 @@ namespace {
 constexpr Nanos kInterval = 2s;
 constexpr Nanos kPatience = 5s;
 constexpr Nanos kLongestRest = 2min;
+constexpr int kFailuresOfAbsence = 3;  // One that is only opened again is back by then.
 
 }  // namespace
 
@@ -44,6 +45,7 @@ void ShelfLeveller::look() {
              [this, asked = request.compare_shelves(),
               now = env_.clock.steady()](const Result<Answer>& answer) {
                is_asking_ = false;
+               failures_ = answer ? 0 : std::min(failures_ + 1, kFailuresOfAbsence);
                if (answer && asked == shelf_.fingerprint()) {
                  safe_at_ = now;
                  take_in(answer->reply);
@@ -134,6 +136,13 @@ bool ShelfLeveller::is_safe_on_partner(const std::string& name, Nanos since) {
   if (safe_at_ >= since) return safe_on_partner_.contains(name);
   if (!is_asking_) timer_->set(0ns);
   return false;
+}
+
+void ShelfLeveller::mark_unshared(admin::proto::ShardStatus& status) const {
+  if (failures_ < kFailuresOfAbsence || !status.has_history()) return;
+  for (auto& snapshot : *status.mutable_history()->mutable_snapshots()) {
+    snapshot.set_obstacle(copy_.partner());
+  }
 }
 
 void ShelfLeveller::describe(admin::proto::ShardStatus& status) const {

@@ -36,6 +36,8 @@ class ShelfLeveller {
   // If it has said nothing since, it is asked now.
   bool is_safe_on_partner(const std::string& name, Nanos since);
   void describe(admin::proto::ShardStatus& status) const;  // What it lacks.
+  // Names the other copy on each snapshot of `status` that it is not known to have.
+  void mark_unshared(admin::proto::ShardStatus& status) const;
 
  private:
   struct Wanted {
@@ -57,6 +59,7 @@ class ShelfLeveller {
   Copy copy_;
   std::optional<Line> line_;
   bool is_asking_ = false;
+  int failures_ = 0;  // To ask it, in a row.
   std::set<std::string> safe_on_partner_;
   Nanos safe_at_ = Nanos::min();
   std::map<std::uint64_t, Wanted> wanted_;  // By id.

@@ -167,6 +167,23 @@ TEST_P(Regained, AtASourceToo) {
   EXPECT_THAT(problems(), Not(Contains(HasSubstr("snapshot"))));
 }
 
+TEST(RegainedAtASource, NotByACopyThatIsNotFedAndTheStatusSaysSo) {
+  Rig rig(1, simulator::Shape{.east_nodes = 1, .shards = 1});
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.create({"kept"}));
+  ASSERT_OK(rig.switch_over("west"));
+  ASSERT_OK(rig.catch_up());
+  rig.run_for(10s);
+  EXPECT_THAT(rig.fresh_status("west").problems, Not(Contains(HasSubstr("snapshot"))));
+  rig.hosts().wipe("west-1");
+  rig.hosts().start("west-1");
+  rig.run_for(10s);
+  EXPECT_THAT(rig.fresh_status("west").problems, Contains(HasSubstr("would end snapshot kept")));
+  ASSERT_OK(rig.switch_over("east"));
+  rig.run_for(10s);
+  EXPECT_THAT(rig.snapshots().find("kept").value().shards_on_one_copy, IsEmpty());
+}
+
 TEST_P(Regained, TheStatusWarnsWhileThereIsNoRoom) {
   ASSERT_OK(rig.catch_up());
   rig.machine("west-0").kill();
