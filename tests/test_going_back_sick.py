@@ -16,10 +16,13 @@ def test_going_back_does_without_a_hung_standby_disk(lab: Lab, line: str, site: 
     write_and_replicate(lab, good)
     point = next_point(lab)
     write_and_replicate(lab, os.urandom(MIB))
+    lab.tidemark("snapshot", "create", "kept", site="west")
     lab.slow("west-0", disk="hung")
     try:
         write_and_replicate(lab, os.urandom(MIB))
-        wait_until(lambda: "its disk hangs" in str(lab.status("west")), "the hang to show")
+        wait_until(
+            lambda: "west-0" not in lab.tidemark("snapshot", "exports", "kept", site="west").stdout,
+            "the exports to turn to the other copy")
         run("timeout", "--signal=KILL", 30, BIN / "tidemark", *line.split(), site=site, at=point,
             config=lab.config, yes=True)
         assert lab.connect(site, "db000.data").pread(MIB, 0) == good
