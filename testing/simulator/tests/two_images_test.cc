@@ -458,6 +458,7 @@ TEST_F(TwoImagesOnASmallDisk, NoHostIsLeftBehindByACommitThatLeavesNoRoomToGoBac
 TEST_F(TwoImagesOnASmallDisk, ATrimOfMoreThanItCanSaveIsNotCommittedAlsoAfterARestart) {
   leave_s1_behind();
   leave_free(kBytes * 3 / 4);
+  cluster.run_for(500ms);  // The free space is sampled.
   cluster.traffic().client("east", "s0").zero({1, 0, kBytes}, false);
   cluster.run_for(5s);
   EXPECT_TRUE(west().is_promotable);
@@ -472,6 +473,7 @@ TEST_F(TwoImagesOnASmallDisk, ATrimOfHolesIsCommitted) {
   ASSERT_OK(cluster.catch_up());
   leave_s1_behind();
   leave_free(kBytes * 3 / 4);
+  cluster.run_for(500ms);  // The free space is sampled.
   cluster.traffic().client("east", "s0").zero({1, 0, kBytes}, false);
   cluster.run_for(3s);
   EXPECT_OK(cluster.await("a commit", [&, last = cluster.oracle().committed_cut()] {
