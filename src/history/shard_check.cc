@@ -219,8 +219,11 @@ void ShardCheck::fetch(const Difference& difference, Callback<Bytes> then) {
 void ShardCheck::repair(const Difference& difference) {
   proto::Request mend;
   *mend.mutable_mend() = range_of(difference.extent);
-  // Also the sound ones, which then list it as changed: a backup may have it from another.
-  const Lines copies(lines_.begin() + 1, lines_.end());
+  // Also the standby's sound ones, which then list it as changed for the next backup.
+  Lines copies(lines_.begin() + 1, lines_.end());
+  if (has_local_copy_ && std::ranges::count(difference.copies, copies.size()) == 0) {
+    copies.pop_back();
+  }
   auto on_mended = [this](const Answers& answers) {
     if (Status mended = check_all(answers); !mended) return finish(std::move(mended));
     report(true);
