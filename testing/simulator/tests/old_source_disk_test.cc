@@ -246,6 +246,20 @@ class StaleSeal : public testing::Test {
     ASSERT_OK(group.save(shard));
   }
 
+  void break_it_while_its_peers_are_down() {
+    const auto sealed = group.etcd().snapshot();
+    cut_power(group, "east");
+    fake::strand(group.network(), victim, "west");
+    group.hosts().start(victim);
+    group.run_for(2s);
+    auto desk = group.desk();
+    ASSERT_OK(admin::confirm(desk, "east", true));
+    ASSERT_OK(
+        group.await("a client", [&] { return group.traffic().client("east", shard).is_ready(); }));
+    ASSERT_OK(group.save(shard));
+    restart_the_site_on(sealed);
+  }
+
   void expect_no_cut_passes_until_it_is_back() {
     group.network().heal_all();
     group.run_for(2s);
@@ -294,20 +308,20 @@ TEST_F(StaleSeal, LetsNoCutPassThoughItWasBrokenOutOfEveryPeersReach) {
 
 // a-seal-needs-a-watcher
 TEST_F(StaleSeal, LetsNoCutPassThoughItWasBrokenWhileItsPeersWereDown) {
-  const auto sealed = group.etcd().snapshot();
-  cut_power(group, "east");
-  fake::strand(group.network(), victim, "west");
-  group.hosts().start(victim);
+  ASSERT_NO_FATAL_FAILURE(break_it_while_its_peers_are_down());
+  expect_no_cut_passes_until_it_is_back();
+}
+
+TEST_F(StaleSeal, LetsNoCutPassThoughTheSiteIsConfirmed) {
+  ASSERT_NO_FATAL_FAILURE(break_it_while_its_peers_are_down());
+  group.network().heal_all();
   group.run_for(2s);
+  const std::uint64_t before = group.oracle().committed_cut();
   auto desk = group.desk();
   ASSERT_OK(admin::confirm(desk, "east", true));
-  ASSERT_OK(
-      group.await("a client", [&] { return group.traffic().client("east", shard).is_ready(); }));
-  ASSERT_OK(group.save(shard));
-  restart_the_site_on(sealed);
-  group.run_for(2s);
-  ASSERT_OK(admin::confirm(desk, "east", true));  // Which says nothing of etcd.
-  expect_no_cut_passes_until_it_is_back();
+  group.run_for(8s);
+  EXPECT_EQ(group.oracle().whole_cut(), before);
+  EXPECT_OK(group.oracle().verdict());
 }
 
 TEST_F(StaleSeal, IsTrustedOnTheOperatorsWordAfterTheWholeSiteWasDown) {
