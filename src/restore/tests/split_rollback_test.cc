@@ -11,7 +11,8 @@ using testing::HasSubstr;
 // The power of east-2 fails before it has stored an order that east-1 obeys.
 Status die_between_hosts(Damaged& rig, const std::function<bool()>& is_on_the_way) {
   auto errand = rig.begin_for(10min);
-  if (!rig.cluster().world().run_until(is_on_the_way)) return fail("no such order was given");
+  if (!rig.cluster().world().run_until(std::cref(is_on_the_way)))
+    return fail("no such order was given");
   rig.cluster().machine("east-2").power_cut();
   rig.run_for(10ms);
   errand.reset();
