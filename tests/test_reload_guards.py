@@ -54,6 +54,13 @@ def test_a_removed_shards_name_is_not_given_to_another_host(lab: Lab) -> None:
     await_export(lab, "box")
 
 
+def test_no_file_is_adopted_on_a_node_without_its_shard(lab: Lab) -> None:
+    small_lab(lab, hosts=2, set="replication.target_copies=1")
+    with lab.config.open("a") as config:
+        config.write(BOX.format("mbx000") + f'paths = {{ east-1 = "{lab.scratch}/box.img" }}\n')
+    assert "has no copy of shard mbx000" in refusal(lab)
+
+
 def test_giving_up_the_local_copies_needs_yes(lab: Lab) -> None:
     small_lab(lab, set=LOCAL_COPIES)
     lab.wait_until_movable()

@@ -96,6 +96,22 @@ Status check_volumes(const config::Shard& shard, const config::Config& next,
   return {};
 }
 
+// Such a volume would be served blank.
+Status check_no_stray_path(const config::Config& running, const config::Config& next,
+                           const config::Shard& shard, const std::string& owner) {
+  for (const config::Volume& volume : shard.volumes) {
+    if (volume.paths.contains(owner) || find_volume(running, shard.name, volume.name) != nullptr)
+      continue;
+    for (const auto& [name, path] : volume.paths) {
+      const auto node = next.nodes.find(name);
+      if (node == next.nodes.end() || next.has_copy_on(shard.name, node->second)) continue;
+      return fail("volume {} has its file on {}, which has no copy of shard {}: put it on {}",
+                  volume.name, name, shard.name, owner);
+    }
+  }
+  return {};
+}
+
 Status make_room_in(env::Disk& disk, const std::string& path, std::uint64_t size, bool is_adopted,
                     bool is_dry_run) {
   if (!is_dry_run) TRY(disk.make_folders(std::filesystem::path(path).parent_path()));
@@ -185,6 +201,8 @@ Status check_harmless(const config::Config& running, const config::Config& next,
   };
   for (const auto& [name, shard] : next.shards) {
     const std::string& owner = owner_in(next, name);
+    if (!is_accepted && role == wire::Role::kSource)
+      TRY(check_no_stray_path(running, next, shard, owner));
     if (is_accepted || running.shards.contains(name)) continue;
     if (wire::owner_number(epoch, name) != 0) {
       return fail("an earlier shard {} was handed over: give the new one another name", name);
