@@ -10,7 +10,7 @@ from test_mending import (BLOCK, COPIES, SPOT, assert_only_the_spot_fails, fail_
 from test_takeover import stood_in_for, wait_until_mirrored
 
 
-def replace_authority(lab: Lab) -> None:
+def replace_keys(lab: Lab) -> None:
     """With new keys for everybody, and otherwise as docs/replacing-the-authority.md says."""
     members, tls = lab.members(), lab.dir / "tls"
     lab.stop("all")
@@ -26,6 +26,10 @@ def replace_authority(lab: Lab) -> None:
             "-keyout", tls / f"{name}.key", "-out", certificate)
     for stamp in [*lab.dir.glob("data/*/owner"), *lab.dir.glob("data/*/shards/.owner")]:
         stamp.unlink()
+
+
+def replace_authority(lab: Lab) -> None:
+    replace_keys(lab)
     lab.start("all")
     lab.wait_for_status("east", serving=True)
     lab.tidemark("reload", site="east")
@@ -64,3 +68,18 @@ def test_a_stand_in_still_ships_a_lost_hosts_last_writes(lab: Lab) -> None:
     wait_until(lambda: stood_in_for(lab) == ["mbx000"], "a stand-in")
     fail_over(lab)
     assert lab.connect("west", "db000.data").pread(4, 0) == b"mail"
+
+
+def test_one_node_still_fences_an_old_site_that_returns(lab: Lab) -> None:
+    lab.up(volume_size="16MiB")
+    lab.wait_until_on_every_copy()
+    lab.kill("east")
+    lab.promote()
+    replace_keys(lab)
+    lab.start("west")
+    wait_until(lambda: lab.tidemark("confirm", site="west", yes=True)
+               and lab.status("west")["serving"], "west to serve")
+    lab.tidemark("reload", site="west")
+    lab.kill("west-1")
+    lab.start("east")
+    lab.wait_for_status("east", state="fenced")

@@ -120,3 +120,21 @@ def test_freeing_what_status_asks_for_is_enough_for_all_of_a_nodes_shards(
     ballast = lab.dir / "data/west-0/ballast"
     os.truncate(ballast, ballast.stat().st_size - int(wait_until(asked, "one sum")))
     lab.wait_until_replicated()
+
+
+def test_a_full_standby_asks_for_what_was_written_since_it_filled(lab: Lab) -> None:
+    lab.up(hosts=1, standby_nodes=1, databases=1, journal_size="8MiB", disk_size="1GiB")
+    volume = lab.connect("east", "db000.data")
+    lab.fill("west-0")
+    for number in range(200):
+        volume.pwrite(os.urandom(MIB), number * MIB)
+
+    def asked() -> float:
+        problems = " ".join(lab.status("west")["problems"])
+        found = re.search(r"free ([\d.]+) MB for shard", problems)
+        assert found, problems
+        return float(found[1]) * 1e6
+    wait_until(lambda: (lab.status("west")["backlog_bytes"] or 0) > 180 * MIB, "the backlog")
+    ballast = lab.dir / "data/west-0/ballast"
+    os.truncate(ballast, ballast.stat().st_size - int(wait_until(asked, "that sum")))
+    lab.wait_until_replicated()

@@ -134,16 +134,18 @@ Feed::Supply Feed::supply() const {
                                                                  : Supply::kTrickle;
 }
 
+Draft Feed::without_data() {
+  must_announce_round_ = false;
+  Draft draft;
+  stamp(draft);
+  return draft;
+}
+
 void Feed::next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> done,
                 std::uint64_t room_bytes) {
   waits_after_merge_ = false;
   max_bytes = std::min(max_bytes, kMaxBatchBytes);
-  if (supply() == Supply::kNoData) {
-    must_announce_round_ = false;
-    Draft draft;
-    stamp(draft);
-    return done(std::move(draft));
-  }
+  if (supply() == Supply::kNoData) return done(without_data());
   if (reads_spool()) {
     read_spool_ahead();
     if (!spans_.empty()) return done(from_span(max_bytes));

@@ -43,6 +43,7 @@ class Feed {
   // an error may make it destroy the feed.
   void next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> done,
             std::uint64_t room_bytes = 0);
+  Draft without_data();  // Needs a supply.
   // The standby has that many batches, and the outbox has been told.
   void on_delivered(std::uint64_t batches) {
     delivered_batches_ = std::max(delivered_batches_, batches);

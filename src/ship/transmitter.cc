@@ -10,6 +10,7 @@ constexpr std::size_t kMaxEncoding = 4;  // Each pins its part of the journal.
 // A channel outlasts a stall of the standby. If the link has died, all that it takes is sent again.
 constexpr Nanos kLongestWithoutReceipt = 1s;
 constexpr std::size_t kMaxBatchesInFlight = 1024;
+constexpr std::size_t kMostUpdates = 256;  // On top of those. A backlog then has terabytes.
 constexpr std::uint64_t kMaxBytesInFlight = 48 * kMiB;
 constexpr std::uint64_t kMaxPlainBytesInFlight = 48 * kMiB;  // A relay holds them unpacked.
 constexpr std::uint64_t kOutsiderLeadCuts = 1024;
@@ -77,8 +78,16 @@ void Transmitter::pump() {
         std::min(allowance_.room_bytes(on_link_bytes()), kMaxBytesInFlight - in_flight_bytes_);
     feed_.next(allowance_.step_bytes(), on_draft, room);
   }
+  if (has_outgrown_its_word()) encode(feed_.without_data());
   slowness_.note(encoding_ > 0 || feed_.awaits_disk(), env_.clock.boot(),
                  [this] { return feed_.waiting_bytes(); });
+}
+
+// A full standby gets no data, and asks for space by the backlog that the last batch told of.
+bool Transmitter::has_outgrown_its_word() const {
+  return is_standby_full_ && in_flight_.size() < kMaxBatchesInFlight + kMostUpdates &&
+         feed_.supply() != Feed::Supply::kNothing &&
+         feed_.waiting_bytes() > told_backlog_bytes_ + told_backlog_bytes_ / 16 + kMiB;
 }
 
 Nanos Transmitter::unreceived_for() const {
@@ -119,6 +128,7 @@ void Transmitter::encode(Draft draft) {
     *draft.head.mutable_after()->mutable_cut() = dated(*draft.cut, env_.clock, standby_clock_);
     slowness_.note_cut(draft.cut->not_before);
   }
+  told_backlog_bytes_ = draft.head.backlog_bytes();
   draft.head.set_is_falling_behind(is_falling_behind());
   const std::uint64_t batches = draft.head.after().batches();
   const bool is_calm = allowance_.is_open() && !feed_.is_behind();

@@ -63,6 +63,7 @@ class Transmitter {
   Nanos unreceived_for() const;
   bool are_acks_prompt() const;
   bool may_start_batch();
+  bool has_outgrown_its_word() const;
   void encode(Draft draft);
   void send(env::Message message, std::uint64_t batches, std::uint64_t plain_bytes);
 
@@ -85,6 +86,7 @@ class Transmitter {
   std::optional<Nanos> least_round_trip_;
   Nanos last_ack_took_{};
   Nanos held_by_the_link_at_ = Nanos::min();
+  std::uint64_t told_backlog_bytes_ = 0;  // In the last batch.
   bool is_standby_full_ = false;
   bool is_outsider_ = false;
   bool is_trickle_due_ = false;
