@@ -8,6 +8,8 @@ with no fault. With 4 KiB in place of the 1 MiB it stayed at 0.06 s.
 **Cause.** By reading: `Transmitter::may_start_batch` starts four batches before any is charged, so a shard can owe 1 MiB. `pace::share_out` gives
 rates by what waits, and knows nothing of that debt. The shard pays it off at some 20 KB/s, and sends nothing meanwhile.
 
-**Fix.** None yet. It is [open](open.md).
+**Fix.** A shard reports its debt. The leader counts that as waiting data, and does not call a shard stuck that is paying one off.
 
-**Test.** `test_a_quiet_shard_ships_under_a_cap`, expected to fail.
+**Not chosen.** Charging each batch as it starts: its packed size is unknown then, and one large record would still leave a debt. Forgiving the debt would pass the cap.
+
+**Test.** `PacingUnderACap.AQuietShardPaysItsDebtAtTheGroupsRate`.

@@ -6,3 +6,5 @@
 Forcing the source to miss the commit sent 15.2 MB, against 4.0 in the control, on programs from before this release's rejoin fixes.
 
 **Not fixed.** No small, safe change was found.
+Leaving out the chain's sets that end before the promoted cut would not do: `Remains` applies the whole journal into one set when the node is
+fenced, and learns where that cut lay only later. A fix needs that position at the fence, and an exact boundary in what was spooled.

@@ -134,8 +134,12 @@ void Client::report() {
     demand.set_is_behind(now.is_behind && now.waiting_bytes >= kQuietBytes);
     demand.set_delivered_bytes(std::exchange(allowance->unreported_bytes_, 0));
     demand.set_round_trip_us(std::exchange(allowance->least_round_trip_, 0ns) / 1us);
+    allowance->refill();
+    const auto owed = static_cast<std::uint64_t>(std::max(0.0, -allowance->credit_bytes_));
+    if (now.waiting_bytes > 0 || owed >= kQuietBytes) demand.set_owed_bytes(owed);
     // The leader acts on this until the next report, so a demand must not be left standing.
-    if (now.waiting_bytes + now.in_flight_bytes >= kQuietBytes) report_within(kFlowingReport);
+    if (now.waiting_bytes + now.in_flight_bytes + owed >= kQuietBytes)
+      report_within(kFlowingReport);
   }
   leader_.send(wire::pack(demands));
 }

@@ -54,9 +54,10 @@ void Pacer::on_demands(wire::CallerId caller, const proto::Demands& demands) {
     if (!shards_.contains(demand.shard())) continue;
     Member& member = members_[demand.shard()];
     if (member.caller != caller) member = {.caller = caller};
-    member.note_progress(demand.delivered_bytes() > 0, env_.clock.steady());
-    member.demand = {demand.next_cut(), demand.waiting_bytes(), demand.in_flight_bytes(),
-                     demand.is_behind()};
+    // A debt takes a rate to pay it off, as waiting data does, and nothing moves until then.
+    member.note_progress(demand.delivered_bytes() + demand.owed_bytes() > 0, env_.clock.steady());
+    member.demand = {demand.next_cut(), demand.waiting_bytes() + demand.owed_bytes(),
+                     demand.in_flight_bytes(), demand.is_behind()};
     const std::chrono::microseconds round_trip(demand.round_trip_us());
     link_.add_delivered(demand.delivered_bytes(), round_trip, env_.clock.steady());
   }

@@ -137,6 +137,28 @@ TEST_F(Pacing, CapIsHeldToAndChangesLive) {
   EXPECT_GT(rate_over(5s), 0.97 * link.bytes_per_second);
 }
 
+// Batches are charged only once they are packed, so a burst can leave a debt of several.
+TEST(PacingUnderACap, AQuietShardPaysItsDebtAtTheGroupsRate) {
+  for (const std::uint64_t cap : {5'000'000, 200'000}) {
+    fake::World world;
+    Pacer pacer(world.add_machine("leader", "east").env(), {"host"}, {"busy", "quiet"}, cap);
+    Client client(world.add_machine("host", "east").env(), 2, cap);
+    client.set_leader("leader");
+    std::uint64_t cut = 1;
+    Allowance busy(client, "busy", {[&] { return Demand{cut, 64 * kKiB, 128 * kKiB}; }, [] {}});
+    Allowance quiet(client, "quiet", {[] { return Demand{1, 512}; }, [] {}});
+    quiet.on_sent(kMiB);
+    const Nanos began = world.now();
+    for (; !quiet.may_send(0) && world.now() - began < 1min; ++cut) {
+      busy.on_delivered(64 * kKiB, 35ms);
+      world.run_for(25ms);
+    }
+    const double at_the_cap = static_cast<double>(kMiB) / static_cast<double>(cap);
+    EXPECT_GE(to_seconds(world.now() - began), at_the_cap);
+    EXPECT_LT(to_seconds(world.now() - began), 4 * at_the_cap + 1);
+  }
+}
+
 TEST_F(Pacing, CapOutlivesTheLeader) {
   limit(6'000'000);
   pacer.reset();
