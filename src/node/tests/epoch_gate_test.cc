@@ -220,7 +220,7 @@ class RejoinWarrants : public Warrants {
     admin::Survey survey(desk.env(), group.file, "east");
     survey.learn(desk.ask("east").highest);
     return desk.await<Result<admin::SiteStatus>>(
-        [&](auto done) { admin::order_rejoin(survey, group.file, "east", 2, done); });
+        [&](const auto& done) { admin::order_rejoin(survey, group.file, "east", 2, done); });
   }
 };
 
