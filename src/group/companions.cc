@@ -34,4 +34,12 @@ std::set<std::string> companions_of(const config::Config& config, const wire::Ep
   return names;
 }
 
+std::vector<std::string> kin_of(const config::Config& config, const config::Shard& shard) {
+  std::vector<std::string> kin;
+  for (const auto& [name, other] : config.shards) {
+    if (name != shard.name && share_a_database(shard, other)) kin.push_back(name);
+  }
+  return kin;
+}
+
 }  // namespace tidemark::group

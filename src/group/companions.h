@@ -1,4 +1,4 @@
-// Shards that are handed over together, since an engine needs its volumes on one host.
+// Shards that share a database. Those of one host are handed over together, as its engine needs.
 #pragma once
 
 #include <set>
@@ -11,5 +11,7 @@ namespace tidemark::group {
 // of these.
 std::set<std::string> companions_of(const config::Config& config, const wire::Epoch& epoch,
                                     const config::Shard& shard);
+// The other shards that share a database with it, on any host.
+std::vector<std::string> kin_of(const config::Config& config, const config::Shard& shard);
 
 }  // namespace tidemark::group

@@ -29,6 +29,7 @@ struct Terms {
   std::optional<proto::Layout> layout;
   Bytes secret;                           // Only at its owner.
   std::optional<proto::Mandate> mandate;  // Only at a stand-in.
+  std::vector<std::string> kin;           // As in the hello.
 };
 
 inline std::string service_of(const std::string& shard) { return "ship/" + shard; }

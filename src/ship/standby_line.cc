@@ -129,6 +129,7 @@ void StandbyLine::greet() {
   if (terms_.layout) *hello.mutable_layout() = *terms_.layout;
   if (terms_.mandate) *hello.mutable_mandate() = *terms_.mandate;
   hello.set_secret(terms_.secret);
+  hello.mutable_kin()->Assign(terms_.kin.begin(), terms_.kin.end());
   hello.set_is_other_copy_sick(!sick_.empty() && sick_ != node());
   dialer_.send(wire::pack(message));
   events_.on_dial();

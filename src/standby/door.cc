@@ -213,6 +213,14 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
   const Sender kind = kind_of(caller, hello);
   if (kind == Sender::kStandIn) TRY(check_stand_in(caller, hello, **replica));
   if (kind == Sender::kSecondCopy) TRY(check_second_copy(**replica));
+  // Only the config says that cuts which lack such a shard do not protect its databases.
+  for (const std::string& shard : hello.kin()) {
+    if (config_.shards.contains(shard)) continue;
+    return std::unexpected(Error{
+        fmt::format("this copy's config lacks shard {}, which has a part of one of its databases",
+                    shard),
+        EAGAIN});
+  }
   if (hello.has_layout() && !is_partner(caller)) TRY(events_.take_layout(hello.layout()));
   return replica;
 }

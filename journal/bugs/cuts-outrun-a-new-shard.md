@@ -1,0 +1,19 @@
+# The standby committed cuts before it had heard of a new shard
+
+**Who found it.** The tester of clients and reloads, in 5 of 9 runs.
+
+**How it showed.** With the link down, a database gained a volume in a new shard. A record went there, and then its page to an old volume. The link came back for a second,
+and the source was lost. `promote` served the database with the page, and without the new volume.
+
+**Cause.** A new shard is no member of the cuts, so only the config says that its database is unprotected. Nodes poll for the config, and the old shards shipped sooner.
+A volume that joins an old shard was safe: a copy refuses a layout that its config lacks.
+
+**Fix.** The same refusal for shards. A hello names the shards that share a database with its own, also a stand-in's, and the owner greets anew when they change.
+
+**Not chosen.** The config's version in every hello: a standby node that cannot take an unrelated change would stop all its shards.
+
+**Cost.** Such a shard ships a second or two later. A node of 0.2.0 does not check.
+
+**What is left.** A source node that missed the reload ships on its stored config until it has polled.
+
+**Test.** `NewShard.NoCommitComesBeforeTheConfigThatHasIt`.
