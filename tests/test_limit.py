@@ -46,3 +46,13 @@ def test_a_node_that_has_never_stored_a_cap_takes_that_of_an_earlier_release(lab
     wait_until(lambda: etcdctl(lab, "put", KEY, UNSIGNED_CAP), "the old cap")
     lab.start("east-0")
     lab.wait_for_status("east", bandwidth_cap_bytes_per_second=100)
+
+
+def test_a_damaged_stamp_on_disk_outranks_no_order(lab: Lab) -> None:
+    limit(lab)
+    lab.stop("east-0")
+    with (lab.dir / "data/east-0/bandwidth-cap").open("ab") as stored:
+        stored.write(b"\xe0\x12" + b"\xff" * 8 + b"\x7f")  # The field `stamp`, again.
+    lab.start("east-0")
+    lab.tidemark("limit", "1MB/s", site="east")
+    lab.wait_for_status("east", bandwidth_cap_bytes_per_second=1_000_000)

@@ -1,7 +1,9 @@
 """Exit code 0 means that the output was written, and no lost output stops a command half way."""
 
 import json
+import os
 import shlex
+import subprocess
 
 from harness import BIN, Lab, run
 from harness.programs import Finished, words
@@ -28,3 +30,12 @@ def test_lost_messages_stop_no_command(lab: Lab) -> None:
     assert json.loads(plan.stdout)["outcome"] == "needs-yes"
     done = redirected(lab, "2>/dev/full", "promote", site="west", json=True, yes=True)
     assert done.returncode == 0 and json.loads(done.stdout)["epoch"] == 2
+
+
+def test_a_closed_pipe_kills_no_command() -> None:
+    reader, writer = os.pipe()
+    os.close(reader)
+    with open(writer, "w") as pipe:
+        line = words(BIN / "tidemark", "status", site="east", config="/nowhere", json=True)
+        done = subprocess.run(line, stdout=subprocess.PIPE, stderr=pipe)
+    assert done.returncode == 1 and json.loads(done.stdout)["outcome"] == "failed"

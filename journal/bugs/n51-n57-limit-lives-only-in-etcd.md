@@ -17,3 +17,6 @@ as it would an epoch, stores the cap, answers the pacer from its own copy, and g
 **What is left.** A node with an empty disk takes whatever etcd has. The simulator's nodes run without the keeper.
 
 **Tests.** `tests/test_limit.py` and `test_another_groups_operator_cannot_limit_the_link`.
+
+**What I broke.** The tester of this fix flipped a bit of the stored stamp, which then outranked every `limit`. A stored stamp now counts only with its
+signature: `test_a_damaged_stamp_on_disk_outranks_no_order`.

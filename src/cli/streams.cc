@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 
 #include "base/check.h"
@@ -36,6 +37,8 @@ void occupy_closed_descriptors() {
 }  // namespace
 
 void guard_standard_streams() {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);
   occupy_closed_descriptors();
   real_output = stdout;
   stdout = guard(stdout, isatty(STDOUT_FILENO) != 0 ? _IOLBF : _IOFBF);

@@ -22,7 +22,8 @@ CapKeeper::CapKeeper(env::Env env, std::string site, const std::string& data_dir
           [this] { get(kCapKey, [this](const auto&) { timer_->set(kInterval); }); })),
       worker_(env.loop.worker("cap", env::Priority::kBackground)) {
   const auto stored = wire::unpack<proto::Cap>(stored_);
-  if (stored && stored->format() == kCapFormat) kept_ = *stored;
+  // By its signature, so that a damaged stamp outranks no order.
+  if (stored && stored->format() == kCapFormat) judge(*stored);
   timer_->set(kInterval);
 }
 
