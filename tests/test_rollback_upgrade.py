@@ -11,20 +11,21 @@ from harness import BIN, wait_until
 RELEASED = BIN.parent / "release-0.2.0" / "bin" / "tidemark"
 NODES = [f"{site}-{index}" for site in ("west", "east") for index in range(3)]
 VOLUME, SIZE = "db000.data", 8 << 20
+GOOD, DAMAGED = (random.Random(seed).randbytes(SIZE) for seed in (1, 2))
 
 
-def test_it_keeps_its_snapshots_and_can_be_finished_and_undone(group: Deployment) -> None:
+def leave_half_done(group: Deployment) -> str:
+    """Gives the snapshot that undoes it."""
     assert RELEASED.exists(), "`make released` builds it, from the repository's history"
-    good, damaged = (random.Random(seed).randbytes(SIZE) for seed in (1, 2))
     group.program = group.command_program = RELEASED
     group.init(log_size=SIZE, data_size=SIZE)
     group.start()
     wait_until(lambda: group.status("east")["serving"], "the east to serve")
-    group.connect("east", VOLUME).pwrite(good, 0)
+    group.connect("east", VOLUME).pwrite(GOOD, 0)
     group.wait_until_replicated()
     group.tidemark("snapshot", "create", "good", site="west")
     group.tidemark("rollback", "db000", site="east", to="good", yes=True)  # An older undo.
-    group.connect("east", VOLUME).pwrite(damaged, 0)
+    group.connect("east", VOLUME).pwrite(DAMAGED, 0)
     group.wait_until_replicated()
     with subprocess.Popen([RELEASED, "rollback", "db000", "--config", group.config, "--site",
                            "east", "--to", "good", "--rate", "100kB/s", "--yes"], text=True,
@@ -37,13 +38,35 @@ def test_it_keeps_its_snapshots_and_can_be_finished_and_undone(group: Deployment
             said += line
         slow.kill()
     [undo] = re.findall(r"rollback-\w+-undo", said)
+    return str(undo)
 
+
+def upgrade(group: Deployment) -> None:
     group.program = group.command_program = BIN / "tidemark"
     for node in NODES:
         group.processes[node].terminate()
     for node in NODES:
         group.processes[node].wait()
         group.start_node(node)
+
+
+def test_it_is_not_attached_after_that_release_has_promoted_it(group: Deployment) -> None:
+    undo = leave_half_done(group)
+    group.wait_until_replicated()
+    group.tidemark("promote", site="west", yes=True)
+    upgrade(group)
+    wait_until(lambda: group.status("west")["serving"], "the west to serve")
+    refused = group.tidemark("attach", site="west", yes=True, check=False)
+    assert refused.returncode == 1 and f"--to {undo}" in refused.stderr
+    wait_until(lambda: group.tidemark("rollback", "db000", site="west", to=undo, yes=True),
+               "the rollback")
+    group.tidemark("attach", site="west", yes=True)
+    assert group.connect("west", VOLUME).pread(SIZE, 0) == DAMAGED
+
+
+def test_it_keeps_its_snapshots_and_can_be_finished_and_undone(group: Deployment) -> None:
+    undo = leave_half_done(group)
+    upgrade(group)
     wait_until(lambda: "rollback db000 --to good" in str(group.status("east")["problems"]),
                "the status to name the rollback")
     group.wait_until_replicated()
@@ -54,6 +77,6 @@ def test_it_keeps_its_snapshots_and_can_be_finished_and_undone(group: Deployment
     done = json.loads(group.tidemark("rollback", "db000", site="east", to="good", yes=True,
                                      json=True).stdout)
     assert done["undo"] == {"db000": undo}
-    assert group.connect("east", VOLUME).pread(SIZE, 0) == good
+    assert group.connect("east", VOLUME).pread(SIZE, 0) == GOOD
     group.tidemark("rollback", "db000", site="east", to=undo, yes=True)
-    assert group.connect("east", VOLUME).pread(SIZE, 0) == damaged
+    assert group.connect("east", VOLUME).pread(SIZE, 0) == DAMAGED
