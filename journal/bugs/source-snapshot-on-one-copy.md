@@ -10,4 +10,12 @@
 
 **Rejected.** Regaining there. With no volumes to rest on, it would store each snapshot whole.
 
-**Test.** `RegainedAtASource.NotByACopyThatIsNotFedAndTheStatusSaysSo`.
+The same tester found two more on such copies.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| A local copy dropped a snapshot for space, with no warning or report. | Its status had nothing of its history. | It has, and the warnings count it. |
+| `rollback --at CUT` refused an added shard, as "a silent copy may have another point". | It took the copy that was never made for a silent one. | It asks that node's status, and passes over a copy that is not fed and offers no history. |
+
+**Tests.** `RegainedAtASource.NotByACopyThatIsNotFedAndTheStatusSaysSo`, `Regained.ASourcesStatusWarnsOfWhatALocalCopyLacks`,
+`test_a_second_copy_that_was_never_made_bars_no_rollback_to_a_cut`.

@@ -80,6 +80,19 @@ struct Sighting {
   std::string silence;
 };
 
+// A source's second copy makes no store until it is fed, so its node runs without that service.
+bool was_never_made(admin::Desk& desk, const std::string& site, const history::Line& copy) {
+  const admin::Answers answers = desk.ask(site);
+  const auto node = answers.nodes.find(copy.node());
+  if (node == answers.nodes.end()) return false;
+  const admin::proto::NodeStatus& status = node->second;
+  auto lists = [&](const auto& shards) {
+    return std::ranges::count(shards, copy.shard(), &admin::proto::ShardStatus::name) > 0;
+  };
+  return status.record().epoch().source_site() == site && !lists(status.shards()) &&
+         !lists(status.second_copies()) && status.stopped_second_copies().empty();
+}
+
 Sighting look_for(admin::Desk& desk, const RollbackPlan& plan, const std::string& site,
                   history::CutNumber cut) {
   config::Config part = desk.config();
@@ -88,10 +101,12 @@ Sighting look_for(admin::Desk& desk, const RollbackPlan& plan, const std::string
   });
   const history::SiteLines lines(desk.env(), part, {site});
   Sighting seen;
-  for (const auto& answer :
-       desk.await<history::Answers>([&](const auto& done) { lines.describe(done); })) {
+  const auto answers =
+      desk.await<history::Answers>([&](const auto& done) { lines.describe(done); });
+  for (std::size_t i = 0; i < answers.size(); ++i) {
+    const auto& answer = answers[i];
     if (!answer) {
-      seen.silence = answer.error().message;
+      if (!was_never_made(desk, site, *lines.all()[i])) seen.silence = answer.error().message;
       continue;
     }
     for (const Point& point : answer->reply.state().points()) {

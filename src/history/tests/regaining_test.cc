@@ -167,6 +167,23 @@ TEST_P(Regained, AtASourceToo) {
   EXPECT_THAT(problems(), Not(Contains(HasSubstr("snapshot"))));
 }
 
+TEST_P(Regained, ASourcesStatusWarnsOfWhatALocalCopyLacks) {
+  ASSERT_OK(rig.switch_over("west"));
+  ASSERT_OK(rig.catch_up());
+  rig.machine("west-1").kill();
+  fake::Disk& disk = rig.machine("west-1").disk();
+  ASSERT_OK(disk.remove(simulator::folder_of("s0") + "/history"));
+  disk.faults().capacity = disk.bytes_used() + 9 * rig.config().journal_size / 2;
+  rig.hosts().start("west-1");
+  rig.run_for(6s);
+  EXPECT_THAT(problems(), Contains(HasSubstr("west-0's disk would end snapshot a")));
+  EXPECT_THAT(problems(), Contains(HasSubstr("on west-1, snapshot a is gone")));
+  disk.faults() = {};
+  ASSERT_OK(await_both_copies());
+  rig.run_for(3s);
+  EXPECT_THAT(problems(), Not(Contains(HasSubstr("snapshot"))));
+}
+
 TEST(RegainedAtASource, NotByACopyThatIsNotFedAndTheStatusSaysSo) {
   Rig rig(1, simulator::Shape{.east_nodes = 1, .shards = 1});
   ASSERT_OK(rig.start());
