@@ -87,8 +87,9 @@ TEST_F(LastingDrill, OutlastsTheEndOfANewVolumesFirstCopy) {
   config::Config file = rig.config();
   file.shards.at("s0").volumes.push_back({"new", 3 * kMiB, "new"});
   rig.edit(file);
-  rig.prefill("east-0", rig.hosts().parts().at("new"),
-              simulator::fresh_bytes(rig.world().random(), 3 * kMiB));
+  Bytes noise(3 * kMiB, '\0');  // It must not compress, so that the cap slows its copy.
+  for (char& byte : noise) byte = static_cast<char>(rig.world().random().next());
+  rig.prefill("east-0", rig.hosts().parts().at("new"), noise);
   ASSERT_OK(reload([](config::Config&) {}, false));
   ASSERT_THAT(simulator::first_shard_of(rig, "east-0").incomplete_volumes(), Contains("new"));
   ASSERT_OK(start_and_write());
