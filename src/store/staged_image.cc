@@ -32,12 +32,17 @@ class StagedImage final : public Image {
   Status sync() override { return below_->sync(); }
 
   Result<std::optional<Extent>> next_data(const Extent& extent) override {
-    auto staged = staging_->next_data(extent);
-    TRY(staged);
-    auto stored = below_->next_data(extent);
-    TRY(stored);
-    if (*staged && (!*stored || (*staged)->offset < (*stored)->offset)) return staged;
-    return stored;
+    for (Extent rest = extent;;) {
+      const auto staged = staging_->first_in(rest);
+      TRY(staged);
+      const std::uint64_t uncovered =
+          *staged ? (*staged)->extent.offset - rest.offset : rest.length;
+      auto stored = below_->next_data({rest.volume, rest.offset, uncovered});
+      if (!stored || *stored || !*staged) return stored;
+      const auto& [part, is_zero] = **staged;
+      if (!is_zero) return part;
+      rest = {rest.volume, part.end(), rest.end() - part.end()};
+    }
   }
 
   Status fill_digests(std::vector<DigestPage>& pages) override {

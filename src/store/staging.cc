@@ -12,7 +12,6 @@ namespace {
 
 constexpr const char* kDataFile = "data";
 constexpr std::size_t kMaxHoles = 65536;
-constexpr std::size_t kEntriesInSearch = 16;
 constexpr std::size_t kMaxDrainedExtents = 4096;
 constexpr std::uint64_t kZeroesForAByte = 4;  // In what they cost a step.
 
@@ -340,18 +339,13 @@ Result<Cover> Staging::cover_of(const DigestPage& page) {
   return cover;
 }
 
-Result<std::optional<Extent>> Staging::next_data(const Extent& extent) {
+Result<std::optional<Cover::Part>> Staging::first_in(const Extent& extent) {
   const std::scoped_lock lock(mutex_);
-  for (Extent rest = extent;;) {
-    const auto entries = overlapping(rest, kEntriesInSearch);
-    TRY(entries);
-    if (entries->empty()) return std::nullopt;
-    for (const StagedEntry& entry : *entries) {
-      if (!entry.staged.is_zero()) return intersection(entry.extent(), extent);
-    }
-    rest.offset = std::min(entries->back().extent().end(), extent.end());
-    rest.length = extent.end() - rest.offset;
-  }
+  const auto entries = overlapping(extent, 1);
+  TRY(entries);
+  if (entries->empty()) return std::nullopt;
+  return Cover::Part{intersection(entries->front().extent(), extent),
+                     entries->front().staged.is_zero()};
 }
 
 }  // namespace tidemark::store

@@ -64,7 +64,7 @@ class Staging {
   Result<std::vector<StagedEntry>> list(VolumeOffset from);
   // Fills the staged parts of `out`, and returns the other parts.
   Result<std::vector<Extent>> read(const Extent& extent, std::span<char> out);
-  Result<std::optional<Extent>> next_data(const Extent& extent);
+  Result<std::optional<Cover::Part>> first_in(const Extent& extent);
   Result<Cover> cover_of(const DigestPage& page);
 
  private:

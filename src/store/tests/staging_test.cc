@@ -315,6 +315,10 @@ TEST(LargeTrim, HoldsUpNoLaterRecordAndEndsAsAHole) {
   const std::uint64_t last = kSize - 8 * kMiB;
   EXPECT_EQ(rig.read_file("/shard/volumes/data", last, 3), "old");
   EXPECT_EQ(rig.read({kData, last, 3}), Bytes(3, '\0'));
+  std::optional<std::vector<Extent>> runs;
+  rig.store->data_runs({kData, last, kMiB}, 9, [&](const auto& found) { runs = *found; });
+  ASSERT_TRUE(rig.wait_until([&] { return runs.has_value(); }));
+  EXPECT_TRUE(runs->empty()) << "staged zeroes hide what lies below them";
   rig.cut_power();
   rig.restart();
   rig.drain();
