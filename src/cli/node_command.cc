@@ -19,6 +19,7 @@
 #include "os/held_disk.h"
 #include "pace/cap_keeper.h"
 #include "setup/devices.h"
+#include "setup/own_journals.h"
 #include "setup/reserve.h"
 #include "setup/sentry.h"
 #include "setup/service.h"
@@ -160,6 +161,7 @@ Status run_node(const NodeOptions& options) {
            was_cut_short ? ", after a crash, a kill or a power cut" : "");
   const auto server = nbd::Server::listen(runtime.loop(), desk, endpoints, log);
   TRY(server);
+  setup::own_journals(disk, self.data_dir);
   TRY(host->start());
   TRY(outcome);
 

@@ -178,7 +178,11 @@ class RegularFile final : public OpenFile {
     const bool is_needless = !reserved && reserved.error().code == ENOSPC &&
                              size().value_or(0) >= range.offset + range.length &&
                              has_blocks(fd(), range, Use::kReserve);
-    return is_needless ? Status{} : reserved;
+    if (!is_needless) TRY(reserved);
+    if (has_blocks(fd(), range, Use::kWrite)) return {};
+    // It shares blocks with a copy. Where they cannot be parted, every write takes new ones anyway.
+    const Status own = change_blocks(FALLOC_FL_UNSHARE_RANGE, range, "reserve space for");
+    return own || own.error().code == EOPNOTSUPP ? Status{} : own;
   }
 
   Status resize(std::uint64_t size) override {
