@@ -3,7 +3,7 @@
 import os
 
 from drills import write_and_replicate
-from harness import Lab, run, wait_until
+from harness import Lab, run
 from steps import BLOCK, MAIL, MIB, small_lab
 
 

@@ -46,26 +46,13 @@ def test_the_delayed_half_of_a_write_over_tcp_never_lands_on_newer_data(lab):
     assert lab.connect("west", VOLUME).pread(BLOCK, 0) == b"n" * BLOCK
 
 
-def test_a_delayed_write_over_tcp_does_not_change_what_a_successor_builds_on(lab: Lab) -> None:
+def test_a_delayed_write_over_tcp_does_not_change_what_a_successor_has_read(lab: Lab) -> None:
     lab.up(hosts=1, set="nodes.east-0.nbd_address=0.0.0.0:10809")
-    delayed = struct.pack(">IHHQQI", 0x25609513, 1, 1, 7, 0, BLOCK) + b"o" * BLOCK
     with raw_connection(lab.exports("east")[VOLUME]) as proxy:
-        successor = lab.connect("east", VOLUME)
-        first = successor.pread(BLOCK, 0)
-        successor.pwrite(b"first", BLOCK)
-        proxy.sendall(delayed)
-        assert len(proxy.makefile("rb").read(16)) < 16
-    assert successor.pread(BLOCK, 0) == first
-
-    # Until it writes, it looks like any reader beside a live engine.
-    with raw_connection(lab.exports("east")[VOLUME]) as proxy:
-        successor = lab.connect("east", VOLUME)
-        successor.pread(BLOCK, 0)
-        proxy.sendall(delayed)
-        assert len(proxy.makefile("rb").read(16)) == 16
-    with pytest.raises(nbd.Error):
-        successor.pwrite(b"stale", BLOCK)
-    assert lab.connect("east", VOLUME).pread(5, BLOCK) == b"first"
+        first = lab.connect("east", VOLUME).pread(BLOCK, 0)
+        proxy.sendall(struct.pack(">IHHQQI", 0x25609513, 1, 1, 7, 0, BLOCK) + b"o" * BLOCK)
+        assert proxy.recv(16) == b""
+    assert lab.connect("east", VOLUME).pread(BLOCK, 0) == first
 
 
 def test_over_tcp_tools_copy_a_volume_and_a_backup_runs_beside_its_engine(lab: Lab) -> None:

@@ -30,3 +30,14 @@ def test_cuts_go_on_under_large_requests_and_tear_none(lab: Lab, journal_size: s
         seen.add(image[0])
         return len(seen) >= 6
     wait_until(has_seen_enough_images, "the recovery point to move", 240)
+
+
+def test_cuts_go_on_while_a_large_write_waits_for_a_full_disk(lab: Lab) -> None:
+    small_lab(lab, hosts=2, standby_nodes=1, volume_size="64MiB", disk_size="400MiB")
+    lab.wait_until_replicated()
+    lab.fill("east-0")
+    lab.spawn("writer", "qemu-io", "-f", "raw", "-c", "write 0 32M",
+              lab.exports("east")["db000.data"])
+    wait_until(lambda: "disk is full" in str(lab.status("east")["problems"]), "the write to wait")
+    cut = lab.status("west")["committed_cut"]
+    wait_until(lambda: lab.status("west")["committed_cut"] > cut + 10, "more cuts")

@@ -8,6 +8,6 @@ connection. Without udev it did not.
 **Cause.** Inferred: the mapper resizes the device, and udev probes it. That is [a reader under the plain
 name](w20-dead-clients-write.md#through-a-proxy-l16).
 
-**Fix.** A reader now [ends nobody](w20-dead-clients-write.md#one-rule-for-both-sockets-k26-k33).
+**Fix.** None yet: [an attempt](w20-dead-clients-write.md#one-rule-for-both-sockets-k26-k33) was undone. It is [open](open.md).
 
-**Test.** `NbdSession.AMappedDeviceGoesOnAfterAToolHasWrittenItsVolume` has the kernel read what a TCP client then writes. The tests' guest has no udev.
+**Test.** None of this route, as the guest has no udev. `test_a_connected_reader_leaves_the_engine_connected` shows what a reader does.

@@ -30,4 +30,8 @@ stream of such writes would leave no cut at all. Making `NO_HOLE` one change: it
 **Tests.** `test_cuts_go_on_under_large_requests_and_tear_none`, `SwitchedGate.ACutInsideAPartedRequestWaitsAndTakesInTheRest`,
 `FrontendTest.ACutInsideAnUnalignedZeroingOrAPartedWriteMovesToItsEnd`, and `NbdSession.NoHoleChangesAllOfItsContentInOneStep`, which replaces `NoHoleIsPartedOnlyBetweenBlocks`.
 
-**What is left.** If the node stops between the parts, the request fails and the source keeps those that it has, as a disk would. Later cuts copy that.
+**What it broke at first,** as the tester of the change showed. The steps of `NO_HOLE` erased another connection's later write, so such a step is now left out
+(`NbdSession.NoHoleErasesNothingThatWasWrittenAfterItShowed`). A write that waited for a full disk held every cut, so cuts no longer wait for that one
+(`test_cuts_go_on_while_a_large_write_waits_for_a_full_disk`).
+
+**What is left.** On a full disk, a cut therefore still tears the request. If the node stops between the parts, the request fails and the source keeps those that it has, as a disk would. Later cuts copy that.

@@ -56,24 +56,18 @@ Refusing the newer connection: a dead one would lock its successor out. Forgivin
 
 ## One rule for both sockets (K26, K33)
 
-**Found by** the tester of known bugs, and by the promise check. Through a proxy that ended at the Unix socket, a dead client's write replaced its successor's.
+**Found by** the tester of known bugs, and by the promise check. Through a proxy that ends at the Unix socket, a dead client's write replaces its successor's.
 Over TCP, `nbdcopy` or `nbdinfo` under the plain name ended the engine's connection.
 
-**Cause.** The rule above held only for TCP, and counted every request that was passed on, whoever sent it and whatever became of it.
+**Fix, in part.** `nbd/sharing`. A request that fails no longer counts, and a connection that has only read is forgiven when it leaves with `DISC`.
 
-**Fix.** `nbd/sharing`. What another client has written is closed to a connection, on either socket. A request counts once it has succeeded, and reads count once their connection has
-written. At the Unix socket a client is a process (`SO_PEERCRED`), since `CAN_MULTI_CONN` lets its connections overwrite each other. Mapped devices have no proxy, and are exempt.
-A client that connects ahead of its turn there may go on once its predecessor has said goodbye, as `NbdServer.LibnbdWritesAndReadsInEveryDialect` does.
+**Tests.** `test_sharing.py`, `NbdSession.OnlyAReaderIsForgivenForSayingGoodbye` and `NbdSession.ARequestThatFailsEndsNobody`.
 
-A successor that has only read cannot be told from a backup, so both wishes cannot hold for it. Two things protect it instead. The sign of life is back,
-and stops a dead client that has no proxy. If a live proxy does deliver, the successor's first write closes its connection, so nothing is built on the earlier read.
+**Built and undone,** in e87f2f84. The tester of that change broke both halves.
 
-**Not chosen.** Forgiving only a reader that left with `DISC`: udev's never leaves, and a killed `nbdcopy` says nothing. One connection a client at the Unix socket too: `nbd-client -C 4`,
-and any program with a pool of connections, would stop working.
+| Attempt | What it broke |
+|---|---|
+| The rule at the Unix socket too, between processes (`SO_PEERCRED`), with mapped devices exempt | fio with two jobs, and a repair through the export beside a connected engine. It also missed a proxy with both clients in one process. |
+| Reads count only once their connection has written. A sign of life stops a dead client that has no proxy, and a reader whose bytes changed is closed at its first write. | qemu reconnects and resends that write, so its engine built on a block that a late write had changed. |
 
-**Cost.** Two processes can no longer take turns on the same bytes over connections that both keep open. The sign of life costs what it did.
-
-**Tests.** `test_sharing.py`, `NbdSession.AReaderEndsNobodyAndCannotWriteOnWhatHasChangedSince` and the six after it, and
-`test_a_delayed_write_over_tcp_does_not_change_what_a_successor_builds_on`, which replaces the test that had a reader end a live connection.
-
-**Left.** If one process of a proxy carries both the dead client and its successor to the Unix socket, they look like one client with two connections.
+**Left.** K26 as it was. Of K33, a reader that is still connected, or that was killed, ends the engine's connection: the node sees exactly what it sees of a successor.

@@ -123,12 +123,8 @@ std::string Desk::name_for_kernel(const std::string& name) const {
                      is_dated ? std::max<std::uint64_t>(volume->born, 1) : 0, name);
 }
 
-bool Desk::is_for_the_kernel(const std::string& name) const {
-  return name.starts_with(kKernelPrefix);
-}
-
 Result<std::shared_ptr<nbd::Export>> Desk::open(const std::string& name) {
-  if (!is_for_the_kernel(name)) {
+  if (!name.starts_with(kKernelPrefix)) {
     auto opened = exports_.open(name);
     if (opened) TRY(check_running());
     return opened;

@@ -25,7 +25,6 @@ class Desk : public nbd::Catalog {
 
   std::vector<std::string> names() const override { return exports_.names(); }
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
-  bool is_for_the_kernel(const std::string& name) const override;
 
  private:
   class Attachment;

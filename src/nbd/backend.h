@@ -66,8 +66,6 @@ class Catalog {
   virtual std::vector<std::string> names() const = 0;
   // An error's message goes to the client. Code ENOENT: no such export; any other: refused now.
   virtual Result<std::shared_ptr<Export>> open(const std::string& name) = 0;
-  // Whether that is a name for this host's kernel, which reaches the Unix socket through no proxy.
-  virtual bool is_for_the_kernel(const std::string& /*name*/) const { return false; }
 };
 
 }  // namespace tidemark::nbd

@@ -1,9 +1,7 @@
 #include "nbd/server.h"
 
-#include <linux/sockios.h>
 #include <poll.h>
 #include <spdlog/logger.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -16,7 +14,6 @@
 #include <list>
 #include <set>
 
-#include "base/check.h"
 #include "env/crew.h"
 #include "nbd/parcel.h"
 #include "nbd/rota.h"
@@ -75,8 +72,6 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     });
   }
 
-  void wake_after(Nanos delay) override { alarm_->set(delay); }
-
   Peer peer() override {
     pollfd state{.fd = socket_.native_handle(), .events = POLLRDHUP};
     while (::poll(&state, 1, 0) < 0 && errno == EINTR) {
@@ -94,20 +89,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     return unread;
   }
 
-  std::size_t unconfirmed_bytes() override {
-    int count = 0;
-    CHECK(::ioctl(socket_.native_handle(), SIOCOUTQ, &count) == 0);
-    return count;
-  }
-
-  std::optional<pid_t> process() override {
-    if (is_tcp_) return std::nullopt;
-    ucred client{};
-    socklen_t size = sizeof client;
-    CHECK(::getsockopt(socket_.native_handle(), SOL_SOCKET, SO_PEERCRED, &client, &size) == 0);
-    return client.pid;
-  }
-
+  bool hides_hang_up() const override { return is_tcp_; }
   const Session& session() const { return *session_; }
 
   void send_and_close() {
@@ -225,7 +207,6 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   env::Crew& senders_;
   Socket socket_;
   std::unique_ptr<env::Watch> watch_;
-  std::unique_ptr<env::Timer> alarm_ = loop_.timer([this] { wake(); });
   std::unique_ptr<env::Timer> read_patience_ = loop_.timer([this] {
     session_->let_reads_trickle();
     wake();

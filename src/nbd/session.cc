@@ -9,7 +9,6 @@ namespace {
 constexpr std::uint32_t kFillBytes = 128 * kKiB;
 constexpr std::uint32_t kReadPartBytes = 32 * kKiB;
 static_assert(kReadPartBytes + kRequestOverheadBytes <= kAllowanceBytes);
-constexpr Nanos kConfirmationPoll = 1ms;  // The kernel has no event for it.
 
 std::size_t cost_of(const Request& request) {
   if (request.command == Command::kRead && request.length <= kMaxPayloadBytes) {
@@ -51,11 +50,10 @@ bool leads_to_disconnect(ByteView input) {
 
 Session::Session(Link& link, Catalog& catalog, std::shared_ptr<Commons> commons)
     : link_(&link),
-      catalog_(catalog),
       commons_(std::move(commons)),
       account_(commons_->budget, [this] { link_->wake(); }),
       inbox_(commons_->scratch),
-      handshake_(std::in_place, catalog, outbox_, link.process().has_value()) {}
+      handshake_(std::in_place, catalog, outbox_, !link.hides_hang_up()) {}
 
 Status Session::received(std::size_t count) {
   inbox_.add(count);
@@ -88,7 +86,6 @@ Status Session::resume() {
 }
 
 void Session::sent(std::size_t count) {
-  sent_bytes_ += count;
   outbox_.drop_sent(count);
   settle();
 }
@@ -97,7 +94,10 @@ void Session::close() {
   link_ = nullptr;
   wants_ = Wants::kNothing;
   account_.stop_waiting();
-  if (user_) traffic_->sharing.leave(user_);
+  if (user_) {
+    traffic_->sharing.leave(*user_, has_disconnected_);
+    traffic_->changed_in_fill.erase(*user_);
+  }
   if (in_turn_) return;  // The backend may be looking at the inbox. resume() calls this again.
   inbox_.consume(inbox_.unread().size());
   inbox_.park(0);
@@ -135,10 +135,7 @@ Session::Step Session::step_handshake() {
     traffic_ = &commons_->traffic[commons_->volume_behind(terms_.name)];
     terms_.volume = traffic_->widener->in_front_of(std::move(terms_.volume));
     others_requests_ = traffic_->requests;
-    if (!terms_.is_read_only) {
-      const std::optional<pid_t> process = link_->process();
-      user_ = traffic_->sharing.join(process, process && catalog_.is_for_the_kernel(terms_.name));
-    }
+    if (!terms_.is_read_only) user_ = traffic_->sharing.join(link_->hides_hang_up());
   }
   return std::nullopt;
 }
@@ -149,7 +146,7 @@ Session::Step Session::step_request() {
   const Result<Request> request = parse_request(input);
   TRY(request);
   if (request->command == Command::kDisconnect) {
-    if (user_) traffic_->sharing.hand_over(*user_);
+    has_disconnected_ = true;
     return Wants::kNothing;
   }
   if (fill_) return step_fill(*request);
@@ -164,7 +161,6 @@ Session::Step Session::step_request() {
   front_need_ = kRequestHeaderBytes + request->payload_bytes();
   if (input.size() < front_need_) return Wants::kInput;
   const Status valid = check_request(*request, terms_);
-  if (valid && awaits_sign_of_life(*request)) return Wants::kRoom;
   const ByteView message = input.substr(0, std::exchange(front_need_, 0));
 
   if (!valid || request->command == Command::kCache) {  // A hint, which may be ignored.
@@ -188,6 +184,7 @@ Session::Step Session::step_request() {
 // Export::zero may leave a hole, so zeroes that must be allocated are written out. The request
 // stays at the front meanwhile, under the same bounds and order as a series of writes. The whole
 // range is zeroed first, so that those change no content, and no cut or crash tears the request.
+// A step is left out if another connection has changed any of it since.
 Session::Step Session::step_fill(const Request& request) {
   const std::uint32_t length = part_of(request, fill_->passed_on, kFillBytes).length;
   if (length == 0 || !fill_->status) {
@@ -197,7 +194,14 @@ Session::Step Session::step_fill(const Request& request) {
     if (!fill_->status) ++traffic_->usage.errors;
     put_reply(outbox_, terms_, request, fill_->status);
     fill_.reset();
+    traffic_->changed_in_fill.erase(*user_);
     inbox_.consume(kRequestHeaderBytes);
+    return std::nullopt;
+  }
+  const std::uint64_t offset = request.offset + fill_->passed_on;
+  if (fill_->is_zeroed && traffic_->changed_in_fill.at(*user_).overlaps(offset, length)) {
+    fill_->passed_on += length;
+    turn_cost_ += kRequestOverheadBytes;
     return std::nullopt;
   }
   if (!reserve(request, kRequestOverheadBytes + length)) return Wants::kRoom;
@@ -211,11 +215,11 @@ Session::Step Session::step_fill(const Request& request) {
     self->settle();
   };
   if (!std::exchange(fill_->is_zeroed, true)) {
+    traffic_->changed_in_fill[*user_] = {};
     terms_.volume->zero(request.offset, request.length, fua, std::move(done));
     return std::nullopt;
   }
   static const Bytes kZeroes(kFillBytes, '\0');
-  const std::uint64_t offset = request.offset + fill_->passed_on;
   fill_->passed_on += length;
   terms_.volume->write(offset, ByteView(kZeroes).substr(0, length), fua, std::move(done));
   return std::nullopt;
@@ -277,40 +281,21 @@ bool Session::is_abandoned() {
   return !said_goodbye_;
 }
 
-// A reader may be a dead client's successor, and over TCP that client's close can wait behind its
-// unsent data. Sending it something shows whether it lives. NBD has no such message, so if no reply
-// is ready, the first byte of the next one goes ahead.
-bool Session::awaits_sign_of_life(const Request& request) {
-  if (!request.changes_data() || user_->process) return false;
-  if (!traffic_->sharing.check_change(*user_, request)) return false;
-  if (asked_at_ && sent_bytes_ - *asked_at_ > link_->unconfirmed_bytes()) {
-    asked_at_.reset();
-    asked_about_ = {};
-    if (std::exchange(is_in_doubt_, false)) return false;
-  }
-  if (!is_in_doubt_) {
-    is_in_doubt_ = user_->seen.overlaps(request.offset, request.length) ||
-                   asked_about_.overlaps(request.offset, request.length);
-    // Ordinary replies settle most doubts before a write has to wait.
-    if (is_in_doubt_ || (!asked_at_ && !user_->seen.empty())) {
-      asked_about_.add(std::exchange(user_->seen, {}));
-      asked_at_ = sent_bytes_;
-    }
-    if (!is_in_doubt_) return false;
-    if (outbox_.empty() && !outbox_.has_led()) begin_next_reply(outbox_, terms_);
-  }
-  if (is_abandoned()) return false;
-  link_->wake_after(kConfirmationPoll);
-  return true;
-}
-
 // The socket is asked only if another connection has used the export since it was last asked.
 Status Session::take_place_in_order(const Request& request) {
   if (request.changes_data()) {
-    TRY(traffic_->sharing.check_change(*user_, request));
     const std::uint64_t others = traffic_->requests - own_requests_;
-    if (is_in_doubt_ || (std::exchange(others_requests_, others) != others && is_abandoned())) {
+    if (std::exchange(others_requests_, others) != others && is_abandoned()) {
       return fail("the client hung up and another connection went on: its last writes are dropped");
+    }
+    if (!traffic_->sharing.may_change(*user_, request)) {
+      return fail(
+          "its write is dropped, as another connection has used those bytes. Over TCP they have "
+          "one user: attach any reader to {}{}",
+          terms_.name, kReadOnlySuffix);
+    }
+    for (auto& [filler, changed] : traffic_->changed_in_fill) {
+      if (filler != *user_) changed.add(request.offset, request.length);
     }
   }
   ++own_requests_;
@@ -326,16 +311,14 @@ std::uint32_t Session::occupy_slot(const Request& request) {
   const std::uint32_t slot = free_slots_.back();
   free_slots_.pop_back();
   slots_[slot] = {request, front_cost_};
-  if (user_) slots_[slot].ticket = traffic_->sharing.begin(user_, request);
+  if (user_) slots_[slot].ticket = traffic_->sharing.begin(*user_, request);
   turn_cost_ += front_cost_;
   in_flight_ += std::exchange(front_cost_, 0);
   return slot;
 }
 
 Request Session::free_slot(std::uint32_t slot, bool has_succeeded) {
-  if (user_) {
-    traffic_->sharing.end(*user_, slots_[slot].request, slots_[slot].ticket, has_succeeded);
-  }
+  traffic_->sharing.end(slots_[slot].ticket, has_succeeded);
   in_flight_ -= slots_[slot].cost;
   free_slots_.push_back(slot);
   if (link_ != nullptr && !in_turn_) link_->wake();

@@ -31,17 +31,14 @@ class Link {
   virtual ~Link() = default;
   // Asks for a later turn: there is something to send, or to resume().
   virtual void wake() = 0;
-  virtual void wake_after(Nanos delay) = 0;
   // kListening: it has closed only its sending half. TCP cannot tell that from kGone.
   enum class Peer { kSending, kListening, kGone };
   // As of now, even if what the client sent is still unread.
   virtual Peer peer() = 0;
   // What is in the socket. It stays there.
   virtual Bytes peek() = 0;
-  // Over TCP: how much of what was sent the client's kernel has yet to confirm.
-  virtual std::size_t unconfirmed_bytes() = 0;
-  // At the other end. None for TCP, where a close can be lost, or be overtaken by a new connection.
-  virtual std::optional<pid_t> process() = 0;
+  // True for TCP, where a close can be lost, or be overtaken by a new connection.
+  virtual bool hides_hang_up() const = 0;
 };
 
 // What the sessions of one server share.
@@ -49,6 +46,8 @@ struct Commons {
   struct Traffic {
     std::uint64_t requests = 0;
     Sharing sharing;
+    // For each session that is in a Fill: what others have changed since its range was zeroed.
+    std::map<Sharing::UserId, Ranges> changed_in_fill;
     Lane writes;
     Lane reads;
     Usage usage;
@@ -134,7 +133,6 @@ class Session : public std::enable_shared_from_this<Session> {
 
   bool reserve(const Request& request, std::size_t cost);
   bool is_abandoned();
-  bool awaits_sign_of_life(const Request& request);
   Status take_place_in_order(const Request& request);
   void pass_on(const Request& request, ByteView payload);
   std::uint32_t occupy_slot(const Request& request);
@@ -145,7 +143,6 @@ class Session : public std::enable_shared_from_this<Session> {
   void settle();
 
   Link* link_;  // Null once closed.
-  Catalog& catalog_;
   std::shared_ptr<Commons> commons_;
   Account account_;
   Inbox inbox_;
@@ -167,15 +164,11 @@ class Session : public std::enable_shared_from_this<Session> {
   std::size_t in_flight_ = 0;  // The cost of the occupied slots.
 
   Commons::Traffic* traffic_ = nullptr;
-  std::shared_ptr<Sharing::User> user_;  // Null unless it may write.
+  std::optional<Sharing::UserId> user_;  // None unless it may write.
   std::uint64_t own_requests_ = 0;
   std::uint64_t others_requests_ = 0;  // As of when the client was last known to be connected.
   bool said_goodbye_ = false;
-
-  std::uint64_t sent_bytes_ = 0;
-  std::optional<std::uint64_t> asked_at_;  // A confirmed byte after this many is a sign of life,
-  Ranges asked_about_;                     // later than the reads of these bytes.
-  bool is_in_doubt_ = false;               // The front request waits for that sign.
+  bool has_disconnected_ = false;
 };
 
 }  // namespace tidemark::nbd

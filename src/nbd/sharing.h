@@ -1,18 +1,11 @@
 // Which of a volume's connections may still change which bytes. No I/O.
 //
-// A connection can outlive its client and deliver a change much later, as through a proxy. So it
-// never changes what another client has written since it was opened: that may be its successor.
-// Only a request that succeeds counts, and only once its connection has written. A reader cannot be
-// told from a successor that has yet to write, so it ends nobody. If what it has read is changed
-// over TCP, it stays a reader.
+// Over TCP a dropped connection may look alive, so it never changes what another that may write has
+// used since it was opened: that one may be its client's successor. A request that has failed does
+// not count, nor does a connection that has only read, and has left with a goodbye.
 #pragma once
 
-#include <sys/types.h>
-
 #include <map>
-#include <memory>
-#include <optional>
-#include <vector>
 
 #include "nbd/ranges.h"
 #include "nbd/request.h"
@@ -21,49 +14,37 @@ namespace tidemark::nbd {
 
 class Sharing {
  public:
-  // A connection that may write.
-  struct User {
-    // At the Unix socket, whose connections from one process are one client. None over TCP.
-    std::optional<pid_t> process;
-    bool is_direct = false;  // No proxy can hide its client's end.
-
-    std::uint64_t number = 0;  // In the order of joining.
-    bool has_written = false;
-    Ranges taken;  // By other clients.
-    // At the Unix socket, before it has written: by each older user, which may yet hand over.
-    std::map<std::uint64_t, Ranges> held_by;
-    Ranges seen;  // Over TCP: what readers have read. The session empties it.
-
-    Ranges read;                    // Before it had written,
-    std::uint64_t read_beside = 0;  // and the newest user at that time.
-    bool has_read_too_early = false;
-  };
+  enum class UserId : std::uint64_t {};  // Of a connection that may write, in the order of joining.
   enum class Ticket : std::uint64_t { kNone };
 
-  std::shared_ptr<User> join(std::optional<pid_t> process, bool is_direct);
-  void hand_over(const User& user);               // It has said goodbye.
-  void leave(const std::shared_ptr<User>& user);  // Its requests may end later.
+  UserId join(bool hides_hang_up);
+  void leave(UserId user, bool said_goodbye);  // Its requests may end later.
 
-  // An error ends the connection.
-  Status check_change(const User& user, const Request& request) const;
+  bool may_change(UserId user, const Request& request) const;
   // Call these when a request is passed on, and when it is answered.
-  Ticket begin(const std::shared_ptr<User>& user, const Request& request);
-  void end(User& user, const Request& request, Ticket ticket, bool has_succeeded);
+  Ticket begin(UserId user, const Request& request);
+  void end(Ticket ticket, bool has_succeeded);
 
  private:
-  struct Unanswered {
-    std::shared_ptr<User> user;
+  struct User {
+    bool hides_hang_up = false;
+    bool only_reads = true;
+    std::map<UserId, Ranges> used_by;  // Others that are connected,
+    Ranges used_by_those_gone;         // and all the rest.
+  };
+  struct Use {
+    UserId user{};
     Request request;
-    std::uint64_t beside = 0;  // The newest user when it was passed on.
+    UserId newest{};  // When it was passed on.
 
-    bool takes_from(const User& other) const;
+    bool overtakes(UserId id, const User& other) const {
+      return other.hides_hang_up && id != user && id <= newest;
+    }
   };
 
-  void note_early_read(User& reader, const Request& request);
-
-  std::vector<std::shared_ptr<User>> users_;
-  std::uint64_t last_number_ = 0;
-  std::map<Ticket, Unanswered> unanswered_;  // That concern others. The budget bounds them.
+  std::map<UserId, User> users_;
+  std::uint64_t last_user_ = 0;
+  std::map<Ticket, Use> unanswered_;  // That concern others. The budget bounds them.
   std::uint64_t last_ticket_ = 0;
 };
 

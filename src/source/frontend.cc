@@ -204,7 +204,11 @@ bool Frontend::try_append(Change& change) {
   const bool is_zero = change.data.empty();
   do {
     const ByteView part = change.data.substr(0, most);
-    if (!store_->has_room(part.size(), 1 + part.size() / store::kMaxRecordPayload)) return false;
+    if (!store_->has_room(part.size(), 1 + part.size() / store::kMaxRecordPayload)) {
+      // The rest may wait for hours, and the group's cuts must not.
+      if (gate_ != nullptr && store_->space_wanted() != 0) gate_->end_parts();
+      return false;
+    }
     if (change.is_lent && change.data.size() == change.extent.length) {
       const std::uint64_t record = change.has_begun ? store_->prepared_records() : 0;
       if (Status clean = check_share(change.extent, change.data, part.size(), record); !clean) {

@@ -19,7 +19,7 @@ T = TypeVar("T")
 
 def connect(uri: str, only_reads: bool = False) -> nbd.NBD:
     handle = nbd.NBD()
-    # Over TCP, reading another's lane under the plain name would slow the other's writes.
+    # Over TCP, reading another's lane under the plain name would end the other's connection.
     handle.connect_uri(uri + "@read-only" if only_reads and uri.startswith("nbd://") else uri)
     if uri.startswith("nbd://"):
         # A host that loses its power closes nothing, so only a probe ends the wait for an answer.

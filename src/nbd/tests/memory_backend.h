@@ -109,7 +109,6 @@ class MemoryCatalog : public Catalog {
     if (!exports_.contains(name)) return std::unexpected(Error{"no such volume", ENOENT});
     return exports_[name];
   }
-  bool is_for_the_kernel(const std::string& name) const override { return name == "vol:kernel"; }
 
  private:
   std::map<std::string, std::shared_ptr<MemoryExport>> exports_;

@@ -25,7 +25,6 @@ class NbdSession : public testing::Test {
  protected:
   FakeLink& connect(const Bytes& handshake = go("vol")) {
     FakeLink& link = links_.emplace_back(catalog_, commons_, is_tcp_);
-    link.pid = pid_;
     link.exchange(hello() + handshake);
     return link;
   }
@@ -49,7 +48,6 @@ class NbdSession : public testing::Test {
   std::shared_ptr<Commons> commons_ = std::make_shared<Commons>();
   std::list<FakeLink> links_;
   bool is_tcp_ = false;
-  pid_t pid_ = 1;
 };
 
 TEST_F(NbdSession, RefusedOptionsLeaveTheHandshakeOpen) {
@@ -334,34 +332,26 @@ TEST_F(NbdSession, OverTcpNoDelayedChangeLandsOnWhatASuccessorHasOnlyRead) {
                             request(kWriteZeroes, 0, 3, command_flag::kNoHole)}) {
     for (const bool is_successor_on_tcp : {false, true}) {
       is_tcp_ = true;
-      FakeLink& dead = connect();
-      dead.confirms = false;
+      FakeLink& proxy = connect();
       is_tcp_ = is_successor_on_tcp;
       connect().exchange(request(kRead, 2, 4));
       links_.pop_back();
       const int calls = volume_.calls;
-      EXPECT_EQ(dead.exchange(late), simple_reply(0, 0).substr(0, 1));
-      dead.has_hung_up = true;
-      dead.exchange();
-      ASSERT_FALSE(dead.status);
+      EXPECT_EQ(proxy.exchange(late), "");
+      ASSERT_FALSE(proxy.status);
+      EXPECT_THAT(proxy.status.error().message, HasSubstr("vol@read-only"));
       EXPECT_EQ(volume_.calls, calls);
     }
   }
 }
 
-TEST_F(NbdSession, AReaderEndsNobodyAndCannotWriteOnWhatHasChangedSince) {
+TEST_F(NbdSession, OnlyAReaderIsForgivenForSayingGoodbye) {
   is_tcp_ = true;
   FakeLink& engine = connect();
-  for (const bool is_reader_on_tcp : {false, true}) {
-    is_tcp_ = is_reader_on_tcp;
-    FakeLink& reader = connect();
-    for (const Bytes data : {"one", "two"}) {
-      reader.exchange(request(kRead, 0, 3));
-      EXPECT_EQ(engine.exchange(write_request(0, data)), simple_reply(0, 0));
-      EXPECT_EQ(reader.exchange(request(kRead, 0, 3)), simple_reply(0, 0) + data);
-    }
-    EXPECT_EQ(reader.exchange(write_request(kMiB, "built on it")), "");
-    EXPECT_FALSE(reader.status);
+  for (const Bytes& more : {Bytes(), write_request(kMiB, "built on it")}) {
+    connect().exchange(request(kRead, 0, 3) + more + request(kDisconnect, 0, 0));
+    links_.pop_back();
+    EXPECT_EQ(engine.exchange(write_request(0, "new")), more.empty() ? simple_reply(0, 0) : "");
   }
 }
 
@@ -388,48 +378,27 @@ TEST_F(NbdSession, AWriteThatWasUnderWayBeforeAClientCameTakesNothingFromIt) {
   EXPECT_EQ(successor.exchange(write_request(0, "new")), simple_reply(0, 0));
 }
 
-TEST_F(NbdSession, OnAUnixSocketADelayedWriteLosesToThatOfAnotherProcess) {
-  FakeLink& proxy = connect();
-  ++pid_;
-  FakeLink& successor = connect();
-  successor.exchange(write_request(0, "new") + request(kRead, 9, 1));
-  EXPECT_EQ(proxy.exchange(write_request(9, "apart")), simple_reply(0, 9));
-  EXPECT_EQ(proxy.exchange(write_request(0, "old")), "");
-  EXPECT_FALSE(proxy.status);
-  EXPECT_TRUE(volume_.content.starts_with("new"));
-}
-
-TEST_F(NbdSession, OnAUnixSocketAnOlderWriterGivesWayOnlyBySayingGoodbye) {
-  for (const bool says_goodbye : {false, true}) {
-    FakeLink& older = connect();
-    ++pid_;
-    FakeLink& next = connect();
-    older.exchange(write_request(0, "one"));
-    if (says_goodbye) older.exchange(request(kDisconnect, 0, 0));
-    EXPECT_EQ(next.exchange(write_request(0, "two")), says_goodbye ? simple_reply(0, 0) : "");
-  }
-}
-
-TEST_F(NbdSession, AMappedDeviceGoesOnAfterAToolHasWrittenItsVolume) {
-  catalog_.add("vol:kernel", kSize);
-  commons_->volume_behind = [](const std::string& name) { return name.substr(0, 3); };
-  FakeLink& kernel = connect(go("vol:kernel"));
+TEST_F(NbdSession, OverTcpAWriterKeepsItsPartBetweenOthersHoweverManyRangesTheyWrite) {
   is_tcp_ = true;
-  FakeLink& tool = connect();
-  kernel.exchange(request(kRead, 0, 512));
-  EXPECT_EQ(tool.exchange(write_request(0, "image")), simple_reply(0, 0));
-  EXPECT_EQ(kernel.exchange(write_request(0, "mount")), simple_reply(0, 0));
-}
-
-TEST_F(NbdSession, AWriterKeepsItsPartBetweenOthersHoweverManyRangesTheyWrite) {
   FakeLink& middle = connect();
-  ++pid_;
   FakeLink& around = connect();
   for (std::size_t i = 0; i < 2 * Ranges::kMostRanges; ++i) {
     around.exchange(write_request(2 * i, "n") + write_request(2 * kMiB + 2 * i, "n"));
   }
   EXPECT_EQ(middle.exchange(write_request(kMiB, "o")), simple_reply(0, kMiB));
   EXPECT_EQ(middle.exchange(write_request(0, "o")), "");
+}
+
+TEST_F(NbdSession, NoHoleErasesNothingThatWasWrittenAfterItShowed) {
+  volume_.content.assign(kSize, 'x');
+  volume_.stalled = true;
+  FakeLink& filler = connect();
+  filler.exchange(request(kWriteZeroes, 0, kSize, command_flag::kNoHole));
+  ASSERT_EQ(volume_.content.back(), '\0');
+  connect().exchange(write_request(kSize - 512, Bytes(512, 'n')));
+  volume_.end_stall();
+  EXPECT_EQ(filler.exchange(), simple_reply(0, 0));
+  EXPECT_TRUE(volume_.content == Bytes(kSize - 512, '\0') + Bytes(512, 'n'));
 }
 
 TEST_F(NbdSession, TheReadOnlyNameChangesNothingAndEndsNobody) {

@@ -42,9 +42,7 @@ class FakeLink : public Link {
   void wake() override { woken = true; }
   Peer peer() override { return has_hung_up ? Peer::kGone : Peer::kSending; }
   Bytes peek() override { return unread; }
-  void wake_after(Nanos) override { woken = true; }
-  std::size_t unconfirmed_bytes() override { return confirms ? 0 : SIZE_MAX; }
-  std::optional<pid_t> process() override { return is_tcp ? std::nullopt : std::optional(pid); }
+  bool hides_hang_up() const override { return is_tcp; }
 
   // Gives the session turns until it is stuck, and returns what it sent.
   Bytes exchange(ByteView input = {}) {
@@ -71,8 +69,6 @@ class FakeLink : public Link {
   bool reads_replies = true;
   bool has_hung_up = false;
   bool is_tcp = false;
-  pid_t pid = 1;
-  bool confirms = true;
   bool woken = false;
 
  private:
