@@ -27,8 +27,9 @@ file that its host's file has moved. A node that waits sends its stored config, 
 **Cost.** A node with a lost file waits, with all its shards, while a source node is away; a standby's also while the link is down. Its
 log names the node and the way out.
 
-**Those who cannot be asked (K29).** A node that the host's file lacks has no address, and was taken to know nothing. It now counts as unheard, and the log
-says to put it in that file. `MovedVolume.IsNotMadeAgainWhileItsHostsFileLacksANodeThatMayKnow` shows it.
+**Those who were not asked (K29).** A node that the host's file lacks was taken to know nothing. It is now asked, at its address in the group's config.
+`MovedVolume.IsNotMadeAgainWhileItsHostsFileLacksANodeThatMayKnow` shows it. A first fix waited for it without asking, so after any host had been added,
+one lost file kept a node down. The tester of the fix found that: `test_lost_file_and_added_host.py`.
 
 **A site that was promoted unheard** is not asked, under P4. If only it knows of the move, the node's own site is deposed. The node makes the file, and what that lacks reads
 as an error until it is mended. The moved file is not touched, so no byte is lost or wrong.

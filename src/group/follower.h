@@ -43,6 +43,8 @@ class Follower {
   virtual Result<std::vector<std::string>> check_disks(const config::Config& config) = 0;
   // Before it runs: the volumes whose files have gone from its data folder.
   virtual std::set<std::string> missing_files(const config::Config& config) = 0;
+  // Before it runs: lets it call those of these nodes that its host's file lacks.
+  virtual void learn_nodes(const config::Config& config) = 0;
   // Before it runs. By shard: the last epoch in which its site's etcd saw it serve. That tells an
   // old or empty disk of that epoch. Empty if etcd is silent.
   using Epochs = std::map<std::string, std::uint64_t>;

@@ -63,7 +63,9 @@ void Search::ask() {
       answering_.insert(node);
       if (reply.is_searching() && !is_accepted(reply.edition().version())) continue;
       heard_.insert(node);
-      const bool is_here = seat_.config.nodes.at(node).site == seat_.self().site;
+      const bool is_here =
+          (added_.contains(node) ? added_.at(node) : seat_.config.nodes.at(node).site) ==
+          seat_.self().site;
       (is_here ? findings_.here : findings_.there).push_back(reply.edition());
     }
     one_done();
@@ -118,7 +120,16 @@ std::vector<std::string> Search::choose_peers() {
     if (!stored_ && !has_damaged_one_) nodes.resize(std::min(nodes.size(), kPeersInEachSite));
     peers.insert(peers.end(), nodes.begin(), nodes.end());
   }
+  for (const auto& [node, site] : added_) peers.push_back(node);
   return peers;
+}
+
+void Search::learn_nodes(const Edition& edition) {
+  const config::Config config = seat_.read(edition.text())->config;
+  follower_.learn_nodes(config);
+  for (const auto& [name, node] : config.nodes) {
+    if (!seat_.config.nodes.contains(name)) added_[name] = node.site;
+  }
 }
 
 Result<Edition> Search::choose() {
@@ -133,6 +144,7 @@ Result<Edition> Search::choose() {
   if (!found.empty() && is_accepted(found.front().version())) {
     TRY(check_accepted(found.front()));
     if (has_damaged_one_) return choose_for_damaged_one(found.front());
+    if (stored_ && !stored_->missing.empty()) learn_nodes(found.front());
     return stored_ ? choose_for_missing_files(found.front()) : found.front();
   }
   Edition own = draft_of(*seat_.file);
@@ -179,12 +191,11 @@ Result<Edition> Search::choose_for_missing_files(const Edition& latest) const {
       fmt::join(stored_->missing, ", "),
       is_moved_by_its_file ? "only this host's file gives it a path: run `tidemark reload`"
                            : fmt::format("it may have been moved in a config that only {} holds: "
-                                         "bring that in reach, and into this host's file",
+                                         "bring that in reach",
                                          fmt::join(unheard, " or ")));
 }
 
-// A reload may have reached just one node of the source, and etcd may have gone back since. That
-// holds too for a node that cannot be asked, since this host's file lacks it.
+// A reload may have reached just one node of the source, and etcd may have gone back since.
 std::vector<std::string> Search::unheard_sources(const config::Config& config) const {
   const std::string source = findings_.record ? findings_.record->epoch().source_site() : "";
   std::vector<std::string> unheard;

@@ -47,6 +47,7 @@ class Search {
   void ask_etcd(Callback<> done);
   void ask_about_outsiders(Callback<> done);
   std::vector<std::string> choose_peers();
+  void learn_nodes(const Edition& edition);
   Result<Edition> choose();
   Result<Edition> choose_for_missing_files(const Edition& latest) const;
   std::vector<std::string> unheard_sources(const config::Config& config) const;
@@ -61,9 +62,10 @@ class Search {
   Callback<Edition> done_;
   std::optional<Stored> stored_;
   bool has_damaged_one_;
-  Findings findings_;                // Of this round.
-  std::set<std::string> heard_;      // Nodes that have sent their config, in any round.
-  std::set<std::string> answering_;  // In the last round.
+  Findings findings_;                         // Of this round.
+  std::set<std::string> heard_;               // Nodes that have sent their config, in any round.
+  std::set<std::string> answering_;           // In the last round.
+  std::map<std::string, std::string> added_;  // The sites of nodes that the host's file lacks.
   Nanos peers_due_at_ = Nanos::min();
   Nanos time_with_peers_ = 1s;
   std::string logged_;

@@ -34,6 +34,10 @@ std::set<std::string> Host::missing_files(const config::Config& config) {
   return find_missing_files(env_.disk, as_it_fits(config), keeper_.seat().self());
 }
 
+void Host::learn_nodes(const config::Config& config) {
+  config_.nodes.insert(config.nodes.begin(), config.nodes.end());
+}
+
 void Host::read_served_epochs(Callback<Epochs> done) {
   const std::string prefix = mirror::note_key_of("");
   env_.etcd.get_prefix(prefix, [prefix, done = std::move(done)](const auto& entries) mutable {

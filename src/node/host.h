@@ -38,6 +38,7 @@ class Host : public nbd::Catalog, private group::Follower {
  private:
   Result<std::vector<std::string>> check_disks(const config::Config& config) override;
   std::set<std::string> missing_files(const config::Config& config) override;
+  void learn_nodes(const config::Config& config) override;
   void read_served_epochs(Callback<Epochs> done) override;
   void run_on(config::Document document) override;
   Standing standing() const override;

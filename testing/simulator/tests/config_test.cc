@@ -425,9 +425,7 @@ TEST_F(MovedVolume, IsNotMadeAgainWhileItsHostsFileLacksANodeThatMayKnow) {
   hosts.start("east-0");
   cluster.run_for(10s);
   EXPECT_FALSE(is_made_again());
-  cluster.machine("east-0").kill();
-  hosts.give_own_file("east-0", first);
-  hosts.start_the_dead();
+  hosts.start("east-1");
   ASSERT_OK(await_start("east-0"));
   cluster.run_for(1s);
   EXPECT_TRUE(is_made_again());
