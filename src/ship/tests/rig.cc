@@ -110,7 +110,12 @@ void Rig::connect(Copy& copy, bool is_mute) {
                 {[&](proto::DigestRequest request) { asked = std::move(request); }, begin});
   compare::Answerer answerer(machine.env().loop, compare::copy_of_bytes(copy.content), volumes_);
   while (wait_until([&] { return asked || feed; }) && asked && !is_mute) {
-    answerer.answer(std::exchange(asked, std::nullopt)->question(),
+    const proto::DigestRequest request = *std::exchange(asked, std::nullopt);
+    if (!request.unvouched().empty()) {
+      resume.on_digests({});
+      continue;
+    }
+    answerer.answer(request.question(),
                     [&](const auto& answer) { resume.on_digests(as_digests(answer.value())); });
   }
 }
