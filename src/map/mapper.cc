@@ -66,6 +66,9 @@ Status Mapper::follow(const proto::Report& report) {
   }
   // Devices must be reconnected even if this cannot be stored.
   Status outcome = note(owed);
+  for (const std::string& target : std::set(unstopped_)) {
+    if (Status stopped = stop_if_owed(target); !stopped) outcome = std::move(stopped);
+  }
   in_use_.clear();
   std::set<std::string> chosen;
   for (const std::string& name : report.released_databases()) chosen.insert(target_of(name, false));
@@ -117,7 +120,7 @@ Result<bool> Mapper::follow(const std::string& target, Database& database, bool 
   TRY(grow(database));
   // A database at rest needs no word from systemd.
   const bool has_work = owed_[target] || database.devices.size() < database.volumes.size();
-  if (has_work && targets_.is_stopping(target)) return false;
+  if (unstopped_.contains(target) || (has_work && targets_.is_stopping(target))) return false;
   bool is_whole = !database.volumes.empty() && !database.awaits_a_device;
   for (const auto& [name, volume] : database.volumes) {
     is_whole &= !volume->export_name().empty() && !volume->is_split();
@@ -188,12 +191,22 @@ Status Mapper::release(const std::string& target, const Database& database, bool
 
 // The next drill is another one, so its target starts whatever became of this one's.
 Status Mapper::stop(const std::string& target, bool is_drill) {
-  if (targets_.is_stopping(target) && (!is_drill || owed_[target])) return {};
+  // If systemd does not answer, a target counts as stopping, but not as down.
+  if (targets_.is_stopping(target) && targets_.is_down(target) && (!is_drill || owed_[target]))
+    return {};
   OwedStarts owed = owed_;
   owed[target] = owed[target] || is_drill || !targets_.is_down(target);
   Status noted = note(owed);
-  TRY(targets_.begin_stop(target));
+  unstopped_.insert(target);
+  TRY(stop_if_owed(target));
   return noted;
+}
+
+Status Mapper::stop_if_owed(const std::string& target) {
+  if (!unstopped_.contains(target)) return {};
+  TRY(targets_.begin_stop(target));
+  unstopped_.erase(target);
+  return {};
 }
 
 Status Mapper::note(OwedStarts owed) {

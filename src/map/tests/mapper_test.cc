@@ -85,6 +85,7 @@ class Mapping : public testing::Test, private Devices, private Targets {
     return note("start " + one);
   }
   Status begin_stop(const std::string& one) override {
+    if (one == refused) return fail("no bus");
     stopping.insert(one);
     running.erase(one);
     return note("stop " + one);
@@ -246,6 +247,19 @@ TEST_F(Mapping, AVolumeThatWentBackFailsAndIsMappedAnewOnlyOnceItsEngineHasStopp
   EXPECT_THAT(follow(), ElementsAre("stop " + target, "remove a.log"));
   volumes["a.data"].clear_connection();
   EXPECT_THAT(follow(), ElementsAre("reconnect a.data"));
+  stopping.clear();
+  EXPECT_THAT(follow(), ElementsAre("add a.log", "start " + target));
+}
+
+TEST_F(Mapping, AStopThatSystemdDidNotHearIsOrderedAgain) {
+  volumes["a.log"].set_export_name("second");
+  refused = target;
+  stopping = {target};  // As while systemd does not answer.
+  EXPECT_THAT(follow(), ElementsAre("remove a.log"));
+  stopping.clear();
+  EXPECT_THAT(follow(), IsEmpty());
+  refused.clear();
+  EXPECT_THAT(follow(), ElementsAre("stop " + target));
   stopping.clear();
   EXPECT_THAT(follow(), ElementsAre("add a.log", "start " + target));
 }
