@@ -80,6 +80,12 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
                    : "may lack the last writes, and all since it was last current",
                fmt::join(shard.from_local_copy, ", "));
   }
+  if (!shard.half_copied.empty()) {
+    fmt::print(
+        "But it has no whole image of {}. If a first copy was under way, what that had not reached "
+        "is lost, and reads as zeroes.\n",
+        fmt::join(shard.half_copied, ", "));
+  }
   if (shard.withheld.empty()) return;
   fmt::print(
       "The standby has no whole image of the database of these volumes, so they are withheld "

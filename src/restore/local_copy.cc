@@ -37,6 +37,7 @@ void take_from_local_copy(const ShardFacts& facts, ShardPlan& plan) {
       continue;
     }
     plan.from_local_copy.insert(name);
+    if (!is_whole) plan.half_copied.insert(name);
     plan.kept.erase(name);
     plan.blank.erase(name);
     if (std::ranges::count(copy->withheld(), name) == 0) plan.unserved.erase(name);

@@ -97,6 +97,7 @@ TEST_F(RestoreFromCopies, TheLocalCopyGivesAVolumeWhoseFirstCopyHasNotCrossed) {
   replace_the_owner();
   ASSERT_OK(restore());
   EXPECT_THAT(plan.shards.at(0).withheld, ElementsAre("archive"));
+  EXPECT_THAT(plan.shards.at(0).half_copied, ElementsAre("archive"));
   EXPECT_TRUE(read("east", "archive@stale") == later);
   Bytes far_in = blank;
   group.machine("east-0").disk().peek("/archive")->read(3 * kMiB, far_in);
