@@ -3,6 +3,7 @@
 
 #include "admin/orders.h"
 #include "admin/whereabouts.h"
+#include "node/export_names.h"
 #include "node/tests/copies_rig.h"
 #include "node/tests/handover_rig.h"
 
@@ -60,6 +61,30 @@ TEST_F(DeadHost, IsHandedOverThoughAVolumeWasRemovedMeanwhile) {
   ASSERT_OK(group.reload({true}));
   run_for(25s);
   EXPECT_TRUE(read("east", "s0.data") == mail) << admin::causes_of(group.look("east"));
+}
+
+TEST_F(DeadHost, ThatHadJustInheritedIsRestoredUnderNewNames) {
+  group.file.failover.move_after.reset();
+  ASSERT_NO_FATAL_FAILURE(start_all());
+  ASSERT_OK(write("east", "s0.log", mail));
+  admin::proto::Request order;
+  wire::Owner& heir = (*order.mutable_move()->mutable_to())["s0"];
+  heir.set_node("east-1");
+  heir.set_number(1);
+  ASSERT_OK(group.desk().order("east", order));
+  auto is_handed_over = [&] {
+    const env::Entry key = group.world.etcd("east").get(mirror::key_of("s0"));
+    return mirror::parse_key("s0", key).value().custody.state() == mirror::Custody::HANDING_OVER;
+  };
+  ASSERT_TRUE(group.world.run_until(is_handed_over, 30s));
+  empty_the_disk_of("east-1");
+  group.start("east-1");
+  run_for(8s);
+  ASSERT_OK(restore());
+  run_for(3s);
+  ASSERT_TRUE(group.host("east-1").node().open("s0.log"));
+  EXPECT_TRUE(read("east", "s0.log") == mail);
+  EXPECT_FALSE(ExportNames(group.host("east-1")).open("s0.log"));
 }
 
 class DeadBeforeTheRejoin : public testing::TestWithParam<std::uint64_t> {};
