@@ -421,7 +421,7 @@ TEST_F(Rejoin, TheOldImageIsOfferedWhileItsCopyIsOpenedAgain) {
   ASSERT_OK(cluster.rejoin("east"));
   cluster.machine("east-0").timing().background_job = {400ms, 400ms};
   config::Config file = cluster.config();
-  file.history.window = 1min;
+  file.shards.at("s0").volumes[1].size *= 2;
   ASSERT_OK(cluster.hosts().hand("east-0", file));
   bool was_closed = false;
   for (const Nanos end = cluster.world().now() + 3s; cluster.world().now() < end;) {
