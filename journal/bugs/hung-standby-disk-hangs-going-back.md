@@ -15,7 +15,8 @@ Drills, exports and rollbacks read such a copy last.
 
 **Cost.** A copy that is over 10 s slower than the other misses a snapshot, and regains it.
 
-**Left.** `promote --at` took 22 s. By reading, each of its two rounds of votes gives the hung node the stall grace of 10 s.
+**Left.** `promote --at` took 22 s. A trace shows 0.3 s for the history, and then two waits of 10 s. By reading, the freeze has `Reserve::release`
+sync on the loop, which silences the hung node. The command waits out the channel's silence limit, and then the stall grace.
 If every copy of a shard hangs, a drill starts all the same, and its reads wait. A slow checkpoint looks like a hang, so a refusal could bar a drill that would work.
 
 **Tests.** `SickCopy.*`, `test_going_back_does_without_a_hung_standby_disk`.
