@@ -9,7 +9,7 @@ It was done by reading. Each changed row has a test, but for the three marked "n
 |---|---|---|
 | `unserved_databases` | Empty if the source was silent or not asked | Null, with `unconfirmed_databases` |
 | `backlog_bytes` | 0 at a standby that is cut off, where the text said "unknown" | The text's and the metric's figure |
-| `committed_cut`, `newest_cut`, `left_behind`, the three lists of volumes, `drill`, the five counts of blocks, `promotable`, `serving` | 0, empty or false if no node answered | Null, also in `other_site` |
+| `committed_cut`, `newest_cut`, `left_behind`, the three lists of volumes, `drill`, the five counts of blocks, `serving` | 0, empty or false if no node answered | Null, also in `other_site` |
 | `certificate_seconds_left` | Went by the file, and left out the command's own | Goes by those in use |
 | `shards`, `local_copies`, `exposures` | Empty if no node answered | Kept: they describe what answered, and `role` and `survives_one_loss` say unknown |
 | The counts of blocks, with some nodes silent | A sum over the rest | Kept, and the manual says so. Each silent node is a problem, so `--check` is not OK. |

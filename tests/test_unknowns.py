@@ -26,7 +26,7 @@ def test_a_site_that_does_not_answer_has_no_figures(lab: Lab) -> None:
     known = {field for field, value in lab.status("east").items() if value is not None}
     assert known == {"site", "role", "state", "problems", "problem_codes", "health", "health_code",
                      "health_reason", "asked_at_boot_ns", "answered_at_boot_ns", "exposures",
-                     "unconfirmed_databases", "shards", "local_copies", "outcome"}
+                     "unconfirmed_databases", "shards", "local_copies", "outcome", "promotable"}
 
 
 def test_exports_lists_no_wrong_uri_while_the_site_is_down(lab: Lab) -> None:

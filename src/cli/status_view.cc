@@ -146,7 +146,7 @@ Json standing_of(const admin::SiteStatus& status) {
           {"role", is_known ? Json(json_name_of(status.role)) : Json("unknown")},
           {"epoch", is_known ? Json(status.epoch.number()) : Json()},
           {"state", to_string(status.state)},
-          {"promotable", is_known ? or_null(status.promotable()) : Json()},
+          {"promotable", or_null(status.promotable())},
           {"older_image", or_null(status.older_image.transform(admin::option_for))},
           {"serving", is_known ? Json(status.serves_every_shard) : Json()}};
 }
