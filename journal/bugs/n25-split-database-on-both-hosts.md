@@ -12,3 +12,6 @@ a shard that it does not export. Their devices are mapped, the target is not sta
 **Cost.** Whoever brings the other volume to the host by hand must start the engine by hand too.
 
 **Tests.** `test_a_database_on_two_hosts_is_claimed_by_neither` and `Mapping.ADatabaseWithVolumesOnAnotherHostIsMappedButNotStarted`.
+
+**Left (N113).** The tester of this fix found that a failover can part two shards of one host, as their homes at the standby may differ. No node then claims the database.
+`assess_service` goes by volumes, so `unserved_databases` stays empty, and `promote` says nothing.

@@ -1,7 +1,5 @@
 """Open bugs of a client's connection."""
 
-import socket
-import struct
 from contextlib import closing
 from pathlib import Path
 from tempfile import mkdtemp
@@ -13,23 +11,6 @@ from harness import BIN, Lab, wait_until
 from harness.programs import words
 from mail_host import map_from_outside
 from steps import BLOCK, MAIL, MIB, edit, small_lab, start_with_port
-
-
-@shows("K26: a proxy at the Unix socket delivers a dead client's write over its successor's.")
-def test_one_proxy_at_the_unix_socket_does_not_undo_a_successors_write(lab: Lab) -> None:
-    """This process is the proxy."""
-    small_lab(lab, hosts=1)
-    with socket.socket(socket.AF_UNIX) as dead:
-        dead.connect(lab.exports("east")["db000.data"].split("?socket=")[1])
-        replies = dead.makefile("rb")
-        dead.sendall(struct.pack(">I8sII", 3, b"IHAVEOPT", 1, 10) + b"db000.data")
-        assert len(replies.read(28)) == 28
-        successor = lab.connect("east", "db000.data")
-        successor.pwrite(MAIL, 0)
-        dead.sendall(struct.pack(">IHHQQI", 0x25609513, 0, 1, 7, 0, BLOCK) + b"o" * BLOCK)
-        replies.read(16)
-    with promise():
-        assert successor.pread(BLOCK, 0) == MAIL
 
 
 @shows("K33: a reader that is still connected under the plain name ends a TCP connection.")

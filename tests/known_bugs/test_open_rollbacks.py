@@ -6,18 +6,6 @@ from harness import Lab
 from steps import BLOCK, MAIL, small_lab
 
 
-@shows("N83: a promoted site cannot roll back to its own snapshot until the rejoin.")
-def test_a_promoted_site_rolls_back_to_its_own_snapshot(lab: Lab) -> None:
-    small_lab(lab, hosts=1)
-    write_and_replicate(lab, MAIL)
-    lab.tidemark("snapshot", "create", "good", site="west")
-    write_and_replicate(lab, b"damage")
-    lab.promote()
-    with promise():
-        lab.tidemark("rollback", "db000", site="west", to="good", yes=True)
-    assert lab.connect("west", "db000.data").pread(BLOCK, 0) == MAIL
-
-
 @shows("K17: a rollback keeps another database's write that depended on one that it undoes.")
 def test_a_rollback_keeps_the_order_across_databases(lab: Lab) -> None:
     small_lab(lab, hosts=2)

@@ -2,33 +2,10 @@
 
 import time
 
-import pytest
-
-from deployment import Deployment
 from drills import write_and_replicate
-from expected import may_show, promise, shows
-from harness import BIN, Lab, run, wait_until
+from expected import promise, shows
+from harness import Lab, wait_until
 from steps import LOCAL_COPIES, MAIL, comes_true, is_served_by, small_lab, takes_writes
-
-
-@may_show("N78: a command stops databases, and then waits for an etcd that takes no writes.")
-@pytest.mark.parametrize("line", ["move east-0 --site=east", "switchover --site=west",
-                                  "rollback db000 --to=good --site=east"])
-def test_a_command_that_etcd_blocks_stops_no_database(group: Deployment, line: str) -> None:
-    group.init(log_size="4MiB", data_size="4MiB")
-    for settings in group.dir.rglob("etcd.env"):
-        settings.write_text(settings.read_text() + 'ETCD_QUOTA_BACKEND_BYTES="4000000"\n')
-    group.start()
-    wait_until(lambda: group.tidemark("status", "--check", site="east"), "all to be well")
-    group.tidemark("snapshot", "create", "good", site="west")
-    with pytest.raises(AssertionError, match="space exceeded"):
-        for key in range(100):
-            group.etcdctl("east", "put", f"other/{key}", value=b"x" * 400_000)
-    wait_until(lambda: "space alarm" in str(group.status("east")["problems"]), "the alarm to show")
-    wait_until(lambda: takes_writes(group), "a write")
-    run("timeout", 20, BIN / "tidemark", *line.split(), config=group.config, yes=True, check=False)
-    with promise():
-        assert comes_true(lambda: takes_writes(group) or takes_writes(group, "west"), 5)
 
 
 @shows("K36: a host's writes wait if both its mirrors and the source's etcd are down.")

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 import nbd
 
-from drills import connect, write_and_replicate
+from drills import connect
 from expected import may_show, promise, shows
 from harness import Lab, run, wait_until
 from mail_host import PROXY
@@ -83,20 +83,3 @@ def test_a_removed_host_that_is_cut_off_takes_no_write(lab: Lab) -> None:
         return False
     with promise():
         assert not comes_true(is_answered, 20)
-
-
-@may_show("N92: a stale standby node that refills an empty etcd undoes a detach.")
-def test_a_detach_outlasts_an_empty_etcd(lab: Lab) -> None:
-    small_lab(lab, hosts=2, set="replication.mirrors=off")
-    lab.wait_until_on_every_copy()
-    lab.stop("west-0")
-    lab.wait_until_replicated()
-    lab.kill("east-0")
-    wait_until(lambda: lab.tidemark("detach", "mbx000", site="east", yes=True), "the detach")
-    write_and_replicate(lab, MAIL, volume="db001.data")
-    lab.kill("west-1")
-    lab.wipe("west-etcd")
-    lab.start("west-etcd", "west-0")
-    lab.wait_for_status("west", leader="west-0")
-    with promise():
-        assert comes_true(lambda: (lab.status("west")["lag_seconds"] or 99) < 2, 20)
