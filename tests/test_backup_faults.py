@@ -72,6 +72,19 @@ def test_a_chain_whose_folders_are_named_after_their_snapshots_is_extended(lab: 
     compare(lab, backup)
 
 
+def test_two_chains_at_one_path_stay_incremental(lab: Lab) -> None:
+    small_lab(lab, hosts=1)
+    path, *disks = (lab.scratch / name for name in ("backups", "one", "other"))
+    for folder in path, *disks:
+        folder.mkdir()
+    for kind in "full", "incremental":
+        for disk in disks:
+            done = run("unshare", "-m", "sh", "-c", f'mount --bind {disk} {path} && exec "$@"', "-",
+                       "env", f"PATH={BIN}:{os.environ['PATH']}", BACKUP, config=lab.config,
+                       site="west", to=path)
+            assert done.stdout.endswith(f"-{kind}\n"), done.stderr
+
+
 def test_a_backup_turns_to_the_other_copy_when_one_goes_silent(lab: Lab) -> None:
     small_lab(lab, hosts=1)
     write_and_replicate(lab, os.urandom(4 * MIB))
