@@ -227,10 +227,7 @@ Status View::mend(store::Image& image, const Extent& extent, ByteView data, Reco
     const store::Change change = store::Change{extent, data}.slice(gap.offset, gap.end());
     Mended mended(image, change);
     const Extent cells = store::whole_cells(gap);
-    // A block that cannot be read has shown nothing, so earlier moments gain it.
-    Bytes old(gap.length, '\0');
-    const bool is_readable = image.read(gap.volume, gap.offset, old).has_value();
-    TRY(recorder.before_mend(hold_->lsn(), is_readable ? image : mended, {&cells, 1}));
+    TRY(recorder.before_mend(hold_->lsn(), mended, {&cells, 1}));
     TRY(image.mend(gap, change.data));
   }
   return image.sync();

@@ -58,7 +58,7 @@ class View final : public store::ApplyObserver {
     return rewind_.changed_since(earlier, within, most);
   }
   // Gives the live image `data` wherever it has not changed since the view's moment, durably.
-  // Earlier moments keep what they showed, and lists of changes name it.
+  // The undo log gets the mended blocks too, so that lists of changes name them.
   Status mend(store::Image& image, const Extent& extent, ByteView data, Recorder& recorder);
 
   // Any thread.
