@@ -152,3 +152,16 @@ def test_an_added_volume_bars_no_rollback(lab: Lab) -> None:
     lab.tidemark("switchover", site="west", yes=True)
     lab.tidemark("rollback", "db000", site="west", to="good", yes=True)
     assert lab.connect("west", "box").pread(512, 0) == bytes(512)
+
+
+def test_a_shard_that_is_removed_without_the_link_leaves_current_files(lab: Lab) -> None:
+    small_lab(lab, hosts=2)
+    file = lab.volume_file("east-1", "mbx001", "db001.data")
+    lab.isolate_source()
+    volume = lab.connect("east", "db001.data")
+    volume.pwrite(MAIL, 0)
+    volume.shutdown()
+    without_database(lab, "db001")
+    remove_table(lab, "shards.mbx001")
+    wait_until(lambda: lab.tidemark("reload", site="east", yes=True), "the client to be gone")
+    assert file.read_bytes().startswith(MAIL)

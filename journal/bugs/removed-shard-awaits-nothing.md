@@ -7,11 +7,11 @@ And the shard's adopted file lacked most of its answered writes.
 
 **Cause.** Only a removal from a shard that stays waited for a commit, and the source applies no more than it must before that.
 
-**Fix.** `reload` also waits for the commit if the volume's database stays, or its shard serves. It then waits until such a shard's journal is in its files.
+**Fix.** `reload` also waits for the commit if the volume's database stays. And it waits until a serving shard's journal is in its files, which needs no link.
 
-**Rejected.** Waiting in every case: a dead host could not be removed while the link is down.
+**Rejected.** Waiting for a commit in every case: no shard could be removed while the standby is away.
 
-**Cost.** Removing a shard that serves needs the link, and one checkpoint.
+**Cost.** Removing part of a database needs the link. Removing a shard that serves takes some seconds.
 
 **Left.** A host that is stopped with a backlog, and then removed, keeps those writes only in its journal.
 

@@ -57,10 +57,8 @@ class Reload {
     if (!removals_.empty() && !options_.may_remove) {
       return needs_yes("nothing was changed: add --yes to remove");
     }
-    if (must_commit_first()) {
-      TRY(unchanged(await_commit()));
-      TRY(unchanged(await_current_files()));
-    }
+    if (must_commit_first()) TRY(unchanged(await_commit()));
+    if (is_a_fresh_removal()) TRY(unchanged(await_current_files()));
     const auto signed_epoch = sign_epoch_again(desk_, source_, before_[source_],
                                                latest().value_or(Edition{}).signed_epoch());
     TRY(signed_epoch);
@@ -297,12 +295,13 @@ class Reload {
   // An older cut may need what is about to be removed. A node that is without it already may hold
   // up every commit until the others are too.
   bool must_commit_first() const {
-    auto has_it = [](const auto& entry) {
-      return !entry.second.changes().removed_volumes().empty();
-    };
-    return std::ranges::all_of(rehearsed_, has_it) &&
-           (removes_from_a_shard() || removes_from_a_database() ||
-            !running_of_removed(before_.at(source_)).empty());
+    return is_a_fresh_removal() && (removes_from_a_shard() || removes_from_a_database());
+  }
+
+  bool is_a_fresh_removal() const {
+    return std::ranges::none_of(rehearsed_, [](const auto& entry) {
+      return entry.second.changes().removed_volumes().empty();
+    });
   }
 
   bool removes_from_a_database() const {
@@ -325,7 +324,8 @@ class Reload {
     return running;
   }
 
-  // Nothing opens the journal of a shard that is removed.
+  // Nothing opens the journal of a shard that is removed. With no link, it applies that by itself
+  // once it is some cuts behind.
   Status await_current_files() {
     if (running_of_removed(before_.at(source_)).empty()) return {};
     const auto closed = running_of_removed(desk_.ask(source_));
