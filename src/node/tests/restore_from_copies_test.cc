@@ -110,6 +110,9 @@ TEST_F(RestoreFromCopies, TheLocalCopyGivesAVolumeThatTheStandbyNeverHeardOf) {
   for (const char* node : {"west-0", "west-1"}) group.machine(node).kill();
   adopt("box", "east-0", mail);
   ASSERT_OK(group.spread_from("east-0"));
+  ASSERT_TRUE(group.world.run_until(
+      [&] { return file_on("east-1", "/data/shards/s0/volumes/box") == mail; }));
+  run_for(1s);
   empty_the_disk_of("east-0");
   adopt("box", "east-0", blank);
   for (const char* node : {"west-0", "west-1"}) group.start(node);
