@@ -18,13 +18,10 @@ shard are heard: such a node may have voted for a promotion that only others ent
 
 **Cost.** After etcd was emptied while one of two standby nodes is away, `promote` needs `--without-node`.
 
-**A backup.** One from after the answering nodes went down, and before the promotion, looks like an etcd that lost nothing. So the larger quorum is also needed
-if every node that answers has started since the last commit. That costs a site of two `--without-node` if it loses the source and one node, and the other then restarts.
-As first built, that refused two promotions that the manual describes. So a node that has heard all the others since its start counts too, and an older image,
-which already gives the absent nodes up, is exempt.
-etcd's term and cluster id were considered as signs of a restore, and not used: a restore can give both their old values.
+**Left.** A backup of etcd from after the answering nodes went down, and before the promotion, looks like an etcd that lost nothing. It is in [the list](open.md).
 
-**Left.** The same backup passes if the answering node ran on, cut off, through the first promotion, or has since committed a cut of a source that was never fenced.
-To it, that is the loss of one node, which the manual promises to survive.
+**Tried for that, and undone** (e58af465, d46dea52). The larger quorum was also needed if no answering node had seen a commit, or all its peers, since its start. That refused a plain disaster
+which the manual promises to survive: the link is down, one node has restarted, and the other is dead. And a node that had only slept through the first promotion still repeated it.
+etcd's term and cluster id were considered as signs of a restore, and not tried: a restore can give both their old values.
 
 **Tests.** `ForgetfulEtcd.*`, for an emptied etcd and an old backup.

@@ -25,12 +25,6 @@ bool is_late(const proto::Request& order, const wire::SiteRecord& record, const 
          has_passed(record, order.enter());
 }
 
-bool may_all_have_missed_a_promotion(const Answers& answers) {
-  return std::ranges::all_of(answers.nodes,
-                             [](const auto& one) { return one.second.has_seen_no_commit(); }) &&
-         rule_holds("a-fresh-node-cannot-vouch-for-etcd");
-}
-
 std::set<std::string> lacking_voters(const config::Config& config, const std::string& site,
                                      Answers answers) {
   for (auto& [node, answer] : answers.nodes) answer.mutable_vote()->set_is_granted(true);

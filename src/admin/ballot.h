@@ -3,7 +3,7 @@
 //
 // Every quorum has a copy of each shard. One without etcd also has all the copies of some shard, so
 // it shares a node with every other quorum. etcd itself decides between two that both use it,
-// unless it may have lost writes since: a run then needs the larger quorum too.
+// unless it has lost writes since: a run then needs the larger quorum too.
 #pragma once
 
 #include <set>
@@ -18,9 +18,6 @@ bool has_passed(const wire::SiteRecord& record, const wire::Epoch& epoch);
 // It would promote `site` at a cut that commits have passed since its sender last looked.
 bool is_late(const proto::Request& order, const wire::SiteRecord& record, const std::string& site);
 
-// Every node that answers has started since the last commit. The others may have been promoted
-// meanwhile, and a backup of etcd from just before that looks like an etcd that has lost nothing.
-bool may_all_have_missed_a_promotion(const Answers& answers);
 // The nodes that the larger quorum would lack, if all that have answered voted.
 std::set<std::string> lacking_voters(const config::Config& config, const std::string& site,
                                      Answers answers);

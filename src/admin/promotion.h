@@ -76,7 +76,7 @@ class Promotion {
  private:
   void read_record(void (Promotion::*then)());
   void note_records(const Answers& answers);
-  std::string_view etcd_doubt(const Answers& answers) const;
+  std::string_view etcd_doubt() const;
   void give_up_on_etcd(const Error& error);
   void inspect();
   Status check_begun(const wire::Epoch& epoch, const Answers& answers) const;

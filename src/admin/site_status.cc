@@ -317,15 +317,11 @@ void doubt_unconfirmed_disks(const Answers& answers, SiteStatus& status) {
 }
 
 void doubt_refilled_etcd(const config::Config& config, const Answers& answers, SiteStatus& status) {
-  const bool is_refilled = wire::is_refilled(answers.highest);
-  if (!is_refilled && !may_all_have_missed_a_promotion(answers)) return;
-  if (!status.fitness.obstacle.empty()) return;
+  if (!wire::is_refilled(answers.highest) || !status.fitness.obstacle.empty()) return;
   const std::set<std::string> lacking = lacking_voters(config, status.site, answers);
   if (lacking.empty()) return;
   status.fitness.obstacle =
-      fmt::format("{}, and only {} can rule out an earlier promotion",
-                  is_refilled ? "its etcd was emptied or put back"
-                              : "every node that answers has restarted since the last commit",
+      fmt::format("its etcd was emptied or put back, and only {} can rule out an earlier promotion",
                   name_a_few({lacking.begin(), lacking.end()}));
   status.fitness.obstacle_code = kEtcdDegraded;
   status.problems.push_back({kEtcdDegraded, status.fitness.obstacle});

@@ -30,17 +30,6 @@ constexpr Nanos kStopRetryDelay = 5ms;
 constexpr std::size_t kMaxEarlyRequests = 1024;
 constexpr const char* kTrialKey = "trial";
 
-auto commit_of(const wire::SiteRecord& record) {
-  return std::pair(record.epoch().number(), record.committed().number());
-}
-
-bool hears_every_other(const site::Membership& membership, const config::Config& config,
-                       const config::Node& self) {
-  return std::ranges::all_of(config.nodes_of(self.site), [&](const std::string& node) {
-    return node == self.name || membership.knows_to_be_running(node);
-  });
-}
-
 }  // namespace
 
 Node::Node(env::Env env, const config::Config& config, const std::string& name,
@@ -245,9 +234,6 @@ void Node::on_record() {
   }
   if (source_) source_->follow(record());
   if (detaches_) detaches_->on_record();
-  if (membership_ && hears_every_other(*membership_, config_, self_)) first_commit_.emplace();
-  if (!first_commit_ && membership_ && membership_->is_informed())
-    first_commit_ = commit_of(record());
   // A shard that a later epoch added must not begin in this one. An empty disk has no other shard
   // through which to hear of that epoch.
   const bool is_outdated = !began_empty_ && keeper_.edition().version().epoch() > epoch.number();
@@ -423,8 +409,6 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
     admin::set_problem(status, {admin::Code::kNoLeader, membership_->problem()});
     if (!doubt.empty()) admin::set_problem(status, {admin::Code::kPromotionUnfinished, doubt});
     status.set_has_only_its_disk(membership_->has_only_its_disk());
-    status.set_has_seen_no_commit(wire::role_of(record(), self_.site) == wire::Role::kStandby &&
-                                  (!first_commit_ || first_commit_ == commit_of(record())));
   }
   if (source_) source_->describe(status);
   // Otherwise the site's figure rests on a second host.
@@ -460,7 +444,6 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
     if (early_requests_.size() < kMaxEarlyRequests) early_requests_.emplace_back(caller, request);
     return;
   }
-  if (membership_ && hears_every_other(*membership_, config_, self_)) first_commit_.emplace();
   std::string refusal;
   if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) {
     if (!admin_.peer(caller).is_operator) {

@@ -104,9 +104,6 @@ class Node : public nbd::Catalog {
   bool began_empty_ = true;  // No shard had a role before this start.
   // The last that an operator has told this process of, with its site as the source.
   std::uint64_t ordered_epoch_ = 0;
-  // The epoch and the committed cut of the first record that a leader gave this process.
-  // Zero once it has heard every other node of its site, which counts as much as a later commit.
-  std::optional<std::pair<std::uint64_t, std::uint64_t>> first_commit_;
   wire::SiteRecord stored_record_;
   EpochGate gate_;
   std::optional<RoomToKeep> room_;

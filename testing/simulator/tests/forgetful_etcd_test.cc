@@ -56,15 +56,6 @@ TEST_P(ForgetfulEtcd, ASecondPromotionWaitsForTheNodeThatServedTheFirst) {
   EXPECT_OK(cluster.promote("west"));
 }
 
-// a-fresh-node-cannot-vouch-for-etcd
-TEST_P(ForgetfulEtcd, ItWaitsEvenOnABackupThatHasTheLastCommit) {
-  backup = etcd().snapshot();
-  ASSERT_NO_FATAL_FAILURE(forget_a_promotion_that_west_1_missed());
-  cluster.run_for(10s);
-  EXPECT_FALSE(cluster.fresh_status("west").is_promotable);
-  expect_to_need_west_0();
-}
-
 TEST_P(ForgetfulEtcd, ItWaitsEvenBeforeALeaderHasRefilledEtcd) {
   ASSERT_NO_FATAL_FAILURE(forget_a_promotion_that_west_1_missed());
   etcd().faults().unreachable_from = {"west-1"};
