@@ -85,10 +85,11 @@ class Errand {
     return try_etcd();
   }
 
+  // An owner that alone has lost etcd is one to move away from.
   Status try_etcd() {
     std::set<std::string> nodes;
     for (const Move& move : plan_.moves) {
-      if (place_of(move).is_serving && !has_begun(move)) nodes.insert({move.from, move.to});
+      if (place_of(move).is_serving && !has_begun(move)) nodes.insert(move.to);
     }
     return desk_.try_etcd_from(nodes);
   }
