@@ -215,16 +215,20 @@ TEST(RollbackOverlap, AVolumeThatIsAddedMidwayKeepsItsWritesAndBarsNeitherEnd) {
 }
 
 TEST(RollbackOverlap, AVolumeThatIsNewerThanTheSnapshotGoesBackToBlank) {
-  Damaged rig(7);
-  ASSERT_OK(rig.prepare());
-  ASSERT_OK(add_index(rig, "s2"));
-  ASSERT_OK(rig.write("s2.index", 0, 4 * kKiB));
-  const Bytes index = rig.Rig::read("s2.index").value();
-  ASSERT_OK(rig.run("good"));
-  EXPECT_TRUE(rig.read("east") == rig.good);
-  EXPECT_TRUE(rig.Rig::read("s2.index") == Bytes(index.size(), '\0'));
-  ASSERT_OK(rig.run(rig.last_plan.undo.at("split")));
-  EXPECT_TRUE(rig.Rig::read("s2.index") == index);
+  for (const std::string shard : {"s2", "s0"}) {  // The target has nothing of the second.
+    Damaged rig(7);
+    ASSERT_OK(rig.prepare());
+    ASSERT_OK(rig.run("good"));
+    const std::string target = rig.last_plan.undo.at("split");
+    ASSERT_OK(add_index(rig, shard));
+    ASSERT_OK(rig.write(shard + ".index", 0, 4 * kKiB));
+    const Bytes index = rig.Rig::read(shard + ".index").value();
+    ASSERT_OK(rig.run(target));
+    EXPECT_TRUE(rig.read("east") == rig.damaged);
+    EXPECT_TRUE(rig.Rig::read(shard + ".index") == Bytes(index.size(), '\0'));
+    ASSERT_OK(rig.run(rig.last_plan.undo.at("split")));
+    EXPECT_TRUE(rig.Rig::read(shard + ".index") == index);
+  }
 }
 
 TEST(RollbackOverlap, ARefusalLeavesAVolumeInItsFirstCopyWorking) {
