@@ -12,7 +12,7 @@ etcd.
 **Fix.** Each command has the nodes concerned write to their etcd, before the engines stop and again before a shard does. If one cannot, nothing is changed.
 
 **Rejected.** Going by `status`: it is seconds late, and takes the best account, so it hides one node that is cut off. A write by the command itself has that second fault too.
-Asking the old owner of a move too: a tester found that databases could then not leave a host that had lost its route to etcd.
+Asking the old owner of a move too: a tester found that databases could then not leave a host that had lost its route to etcd. Likewise for the rollback of a withheld database, which stops nothing.
 
 **Cost.** Two writes to etcd for each node. A switchover makes the second while its engines stand still.
 

@@ -338,6 +338,18 @@ TEST(RollbackOverlap, APromotedSiteNeedsNoRejoinAndItsUndoOutlastsOne) {
   EXPECT_TRUE(rig.read("west") == rig.damaged);
 }
 
+TEST(RollbackOverlap, AWithheldDatabaseIsNotRefusedForWantOfEtcd) {
+  Damaged rig(17, 448 * kKiB,
+              [](config::Config& config) { config.mirrors = config::Mirrors::kOff; });
+  ASSERT_OK(rig.prepare());
+  rig.run_for(1s);
+  ASSERT_OK(promote_without_the_database(rig));
+  rig.cluster().world().etcd("west").faults().down = true;
+  ASSERT_OK(rig.run("good"));
+  ASSERT_OK(rig.attach());
+  EXPECT_TRUE(rig.read("west") == rig.good);
+}
+
 TEST(RollbackOverlap, AnAttachThatWasPlannedBeforeItIsRefused) {
   Damaged rig(13);
   ASSERT_OK(rig.prepare());
