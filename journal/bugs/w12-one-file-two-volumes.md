@@ -19,7 +19,7 @@ left to the kernel's exclusive open.
 **Found by** the tester of known bugs: `reload` took them for two volumes, as their device numbers differ.
 
 **Fix.** `setup/footprint` follows loop devices and partitions down to a range of a file or disk. Two volumes of a node may not overlap, and no other loop device
-may overlap one. Loop devices on separate parts of a file are accepted.
+that is mounted or claimed may overlap one. A first version also refused an idle one, and so kept a node down beside a leftover. Loop devices on separate parts of a file are accepted.
 
 **Test.** `test_loop_devices_may_share_a_file_but_none_of_its_bytes`.
 
