@@ -455,6 +455,7 @@ def test_a_shard_that_was_added_after_its_promotion_passes_for_no_lost_disk(old)
     upgrade(old, *NODES[:3])
     old.confirm("west")
     assert_holds(old, "west", 1)
+    old.command_program = BIN.parent / "release-0.2.0/bin/tidemark"  # Its reload signs no epoch.
     wait_until(lambda: reload_with(
         old, '[[shards.shard-0.volumes]]\nname = "more"\nsize = "4MiB"\n'
         '[shards.later]\nhome = { east = "east-0", west = "west-0" }\n'
