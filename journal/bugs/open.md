@@ -32,12 +32,13 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N68 | On 0.2.0, 13 of 3,000 seeds fail `--with moves`, and none is traced. In six an old owner answers after the new one, in 91002233 by 3.5 s. 91001221 loses a change that was shown. | None: seeds move with the code |
+| N68 | On 0.2.0, 13 of 3,000 seeds fail `--with moves`. A failure like five of them has since been traced and fixed, but none of these has. In six an old owner answers after the new one, in 91002233 by 3.5 s. 91001221 loses a change that was shown. | None: seeds move with the code |
 | N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. On another build, seed 313 ended with unmended blocks after a file was swapped. None is traced. | None: seeds move with the code |
 | N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. | None |
 | N63 | A point still passes for whole [though it lacks a removed volume](point-lacks-a-removed-volume.md) in a drill, or if 0.2.0 removed that. | None |
 | N114 | [Two seeds](seeds-from-93000001.md) failed beside a rollback: 93000075 `--with moves`, and 1044 `--with rollback remove-host add-host`. By reading, the oracle is wrong in both, which is not confirmed. Seed 1054 with the latter never ends. | None: seeds move with the code |
 | K20 | By reading, a cut passes a host's answered writes on [a stale seal](r04b-seal-broken-unseen.md), if etcd went back and the running peers did not read it meanwhile. | None |
+| K23 | [A repair by `verify`](repair-changes-snapshots.md) changes existing snapshots. A fix let a rollback bring the damage back, and was undone. | `test_a_repair_changes_no_snapshot` |
 | K21 | In the simulator, [a lone host that was frozen](r04c-frozen-lone-host.md) understates the lag. | None |
 
 ## False reports
