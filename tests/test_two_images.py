@@ -287,7 +287,7 @@ def test_a_damaged_owner_does_not_mark_the_sound_copy_of_a_parted_shard(lab: Lab
     lab.stop("west-0")
     for file in lab.dir.glob(f"data/west-0/shards/{shard}/checksums/[0-9]*"):
         with open(file, "r+b") as sums:
-            for slot in 0, 4096:
+            for slot in 0, 4096, 8192, 12288:  # One page alone would be worked out again.
                 os.pwrite(sums.fileno(), bytes(512), slot)
     lab.start("west-0")
     wait_until(lambda: "bad blocks" in str(lab.status("west")["problems"]), "the damage")
