@@ -316,18 +316,18 @@ def test_a_copy_with_no_room_to_go_back_offers_only_the_newest_image(lab: Lab) -
     lab.kill("east-1")
     await_newest_image(lab)
     wait_until(lambda: not list(lab.dir.glob("data/west-*/shards/*/staging/*")), "staging to drain")
-    fillers = [lab.dir / "data" / node / "filler" for node in ("west-0", "west-1")]
-    for filler in fillers:
-        with filler.open("wb") as file:
-            os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(filler).free - 96 * MIB)
+    filler = lab.dir / "data/west-1/filler"  # A commit weighs only the first copy's room.
+    with filler.open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, shutil.disk_usage(filler).free - 96 * MIB)
     volume.trim(128 * MIB, 0)
-    wait_until(lambda: str(lab.status("west")["problems"]).count("no room to go back") == 2,
-               "both nodes to ask for room")
+    wait_until(lambda: "no room to go back" in str(lab.status("west")["problems"]),
+               "the second copy to ask for room")
     lab.kill("east")
+    lab.kill("west-0")
     assert lab.promote(image="whole", check=False).returncode != 0
     status = lab.status("west")
     assert (status["epoch"], status["promotable"]) == (1, False)
-    fillers[1].unlink()
+    filler.unlink()
     lab.wait_for_status("west", promotable=True)
     lab.promote(image="whole")
     assert lab.connect("west", "db000.data").pread(len(old), 112 * MIB) == old
