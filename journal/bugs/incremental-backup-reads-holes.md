@@ -10,4 +10,6 @@
 
 **Cost.** One more listing of each volume.
 
+**Left.** After a trim of 2 GiB it still took 6.5 s against 0.7 s, on a busy machine. Where that time goes is not traced.
+
 **Test.** `test_an_incremental_backup_reads_no_holes`, which counts bytes and not seconds.

@@ -70,7 +70,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N38 | [A dead host's shard](dead-hosts-bar-outlasts-its-reason.md) is never handed over if the host died before a rejoin with `start_unconfirmed`, in a switchover that was then cancelled, or with a bar that 0.2.0 wrote. | `test_a_host_that_may_start_unconfirmed_is_handed_over_after_the_rejoin` |
 | N39 | By reading, a mapper that restarts while systemd does not answer [forgets a stop](mapper-forgets-a-stop.md). | None |
 | N85 | On a host with the mapper and udev, [a growth](growth-under-udev-ends-an-engine.md) ends an engine's TCP connection. | None but K33's |
-| K35 | [A change of role](u06-role-changes-block-the-loop.md) reads files on the loop, and waits there for a job. All the node's shards wait, for ever on a hung disk. | `NoChangeOfRoleUsesTheDiskOnTheLoop` |
+| K35 | [A change of role](u06-role-changes-block-the-loop.md) reads files on the loop, and waits there for a job. All the node's shards wait, for ever on a hung disk. By reading, `Reserve::release` syncs there too. | `NoChangeOfRoleUsesTheDiskOnTheLoop` |
 | K37 | With the link down, writes wait for `confirm` after a shard restarts with its local copy away, and just after a handover. So they do after the whole site restarts, which must stay: it may have been deposed. | `test_a_restarted_shard_writes_without_the_link_and_its_local_copy` |
 | K36 | A host's requests wait if both its mirrors and the source's etcd are down, even while the link is up. | `test_a_host_writes_without_its_mirrors_and_etcd` |
 | K63 | There is no handover while the link is down or has a backlog, or before a rejoin ends. No third copy is made. | `test_a_dead_hosts_shard_is_handed_over_without_the_link` |
@@ -116,6 +116,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K22 | [A rebuilt standby copy](rebuilt-copy-lacks-its-snapshots.md) regains no points. With `source_copies = 1`, [a rebuilt source node](source-snapshot-on-one-copy.md) regains no second copies of snapshots. `status` warns of both. | None |
 | N97 | A rejoin [sends again](rejoin-resends-an-unheard-commit.md) what the standby committed just before the link was cut. | `test_a_rejoin_does_not_send_an_unheard_commit_again` |
 | N49 | On a full disk, a source copies its whole journal into memory. | `test_a_full_disk_does_not_put_the_journal_in_memory` |
+| N86 | After a large trim, [an incremental backup](incremental-backup-reads-holes.md) is slower than a full one, though it reads no holes. | `test_an_incremental_backup_is_no_slower_than_a_full_one` |
 | K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | K11 | An old owner that was [frozen with its clocks](frozen-owner-answers-stale-reads.md) can still answer a flush, though no read. | None |
@@ -128,7 +129,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Gap |
 |---|---|
 | K70 | Random simulated runs [missed the removal](../attacks-on-the-handover.md) of three of eight rules of a handover. With rollbacks, 3 of 300 seeds failed. In one, two copies seemed to differ, which is not traced. |
-| K69 | [The oracle](../changed-tests.md) takes the product's word for a point's shards, sees writes only after widening, and excuses stale files of marks. The lab's checker takes the product's word for what is withheld. |
+| K69 | [The oracle](../changed-tests.md) takes the product's word for a point's shards, sees writes only after widening, excuses stale files of marks, and one refusal of a volume that is added while a move is expected. The simulated operator always confirms with `--trust-etcd`. The lab's checker takes the product's word for what is withheld. |
 | K67 | Ten of [20,000 seeds](seeds-from-71000001.md) failed by the simulator's own faults, and no sweep of that size has run since. Seeds 128, 9000818 and 5005495 moved before their cause was confirmed. The simulated operator does not take three ways out that the product names. |
 | K68 | `test_move.py` runs on tmpfs, since 4 of 6 runs failed on a disk. Only `test_mail_follows.py` has a handover on a real disk. |
 | K72 | [Looser than they were](../changed-tests.md): `SeldomAwake.*`, `PacedWriteback…`, `Stragglers…`, `Starved.*`, the runbook's test, and `test_mail_follows.py`, which no longer has a returning node end its engines. Two fixes lost their tests on real processes. |
