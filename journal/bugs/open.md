@@ -17,7 +17,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N12 | By reading, if a whole handover falls within [the reload that adopts a volume](adopted-volume-of-a-moved-shard.md), the heir can serve its own file. The other node keeps the data. | None |
 | N92 | After an empty etcd, a shard that was [detached while it served](stale-node-undoes-a-detach.md) must be detached again. | None |
 | N104 | A host that is stopped with a backlog, and then [removed](removed-shard-awaits-nothing.md), leaves files that lack answered writes. | `test_a_stopped_host_is_not_removed_with_stale_files` |
-| N105 | The snapshots of [half a rollback that 0.2.0 promoted](promoted-half-rollback-of-0.2.0.md) can be deleted, and `attach` then serves the mix. | None |
+| N105 | The snapshots of [half a rollback that 0.2.0 promoted](promoted-half-rollback-of-0.2.0.md) can be deleted, and `attach` then serves the mix. By reading, so it does while the copies that have them are silent. | None |
 | N109 | [A local copy](local-copy-waits-for-the-link.md) gets an added volume's adopted content only as fast as the link, so one lost disk can lose it. | `test_a_local_copy_need_not_wait_for_the_link` |
 | N110 | A source node that missed the reload which [added a shard](cuts-outrun-a-new-shard.md) to a database can ship cuts before the standby knows of that shard. | None |
 | K10 | An unmirrored host that is [reset to a disk snapshot](w29-disk-from-the-last-moment.md) serves without all writes since it last reached another machine. No complete fix is known. | `test_an_old_disk_is_noticed_after_an_outage_of_etcd_and_the_link` |
@@ -117,6 +117,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N97 | A rejoin [sends again](rejoin-resends-an-unheard-commit.md) what the standby committed just before the link was cut. | `test_a_rejoin_does_not_send_an_unheard_commit_again` |
 | N49 | On a full disk, a source copies its whole journal into memory. | `test_a_full_disk_does_not_put_the_journal_in_memory` |
 | N86 | After a large trim, [an incremental backup](incremental-backup-reads-holes.md) is slower than a full one, though it reads no holes. | `test_an_incremental_backup_is_no_slower_than_a_full_one` |
+| N117 | By reading, a zeroing with `NO_HOLE` [leaves a hole](t-cut-tears-a-block.md) of up to 128 KiB around another connection's write. | None |
 | K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | K11 | An old owner that was [frozen with its clocks](frozen-owner-answers-stale-reads.md) can still answer a flush, though no read. | None |
@@ -132,7 +133,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K69 | [The oracle](../changed-tests.md) takes the product's word for a point's shards, sees writes only after widening, excuses stale files of marks, and one refusal of a volume that is added while a move is expected. The simulated operator always confirms with `--trust-etcd`. The lab's checker takes the product's word for what is withheld. |
 | K67 | Ten of [20,000 seeds](seeds-from-71000001.md) failed by the simulator's own faults, and no sweep of that size has run since. Seeds 128, 9000818 and 5005495 moved before their cause was confirmed. The simulated operator does not take three ways out that the product names. |
 | K68 | `test_move.py` runs on tmpfs, since 4 of 6 runs failed on a disk. Only `test_mail_follows.py` has a handover on a real disk. |
-| K72 | [Looser than they were](../changed-tests.md): `SeldomAwake.*`, `PacedWriteback…`, `Stragglers…`, `Starved.*`, the runbook's test, and `test_mail_follows.py`, which no longer has a returning node end its engines. Two fixes lost their tests on real processes. |
+| K72 | [Looser than they were](../changed-tests.md): `SeldomAwake.*`, `PacedWriteback…`, `Stragglers…`, `Starved.*`, the runbook's test, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. Two fixes lost their tests on real processes. |
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_leader_on_a_slow_network_gives_up_the_lead` failed 3 of 8 runs, and `test_cuts_commit_past_a_sick_node[hung-…]` 5 of 6. Once each: `test_backlog_and_half_filled_staging_open_whole`, `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`. |
 | K73 | The restore's service has no fuzzer. CI runs the thread sanitizer on three folders, and no other sanitizer. |
 | K74 | No tester has tried snapshots of large volumes, a history larger than memory, `--keep`, the data path on block devices, a scrub of days, a switchover with an older node, or racks at a promoted site. |

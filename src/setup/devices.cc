@@ -57,7 +57,7 @@ Status check_no_loop_device(const std::string& path) {
     if (!own->devices.empty()) {  // Beside the volume's own device, an idle one is a leftover.
       const fs::path other = "/dev" / device.path().filename();
       const os::Descriptor trial(open(other.c_str(), O_RDONLY | O_CLOEXEC | O_EXCL));
-      if (trial.is_open() || errno != EBUSY) continue;
+      if (trial.is_open()) continue;
     }
     return fail("{} is in use by /dev/{}: stop its engine, unmount it and detach that device", path,
                 device.path().filename().string());
