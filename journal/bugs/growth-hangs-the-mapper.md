@@ -19,6 +19,9 @@ the connection still stands, since a request that already waits for one has no l
 so a busy device is first drained of those with 1 s, by a write to sysfs, and grows only if that took under half the limit.
 If the limit may have struck, the device is replaced and its database restarts. Whatever opens a device or writes to sysfs is a child process.
 
+**On Linux 6.1** that write drains nothing. CI found it in one run of the test below: a request that still had the timer of 1 s met the limit, so the kernel ended the connection.
+It was resent, with no error. The mapper now also counts requests until twice as many have ended as were under way.
+
 **What is left.** A crash within the freeze, which lasts as long as the requests under way, gives that device errors
 instead of a pause. No answered write is lost. `test_a_device_waits_through_a_crash_as_it_grows` shows it (K44), and is expected to fail.
 No way is known to keep requests from a device while it is resized: `fsfreeze` lets reads pass, and a write to sysfs ends its own freeze.

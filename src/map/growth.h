@@ -27,10 +27,12 @@ class Growth {
 
  private:
   Result<bool> has_drained_promptly(const Device& device);
+  bool have_earlier_requests_ended(const Device& device);
 
   Time began_ = now();
   Child tuning_;
   std::optional<Time> draining_since_;
+  std::optional<std::uint64_t> drained_at_;  // As Traffic::all_done counts.
 };
 
 }  // namespace tidemark::map

@@ -1,5 +1,6 @@
 #include "map/sysfs.h"
 
+#include <array>
 #include <fstream>
 
 #include "os/descriptor.h"
@@ -53,9 +54,11 @@ Traffic traffic_of(const Device& device) {
   Traffic traffic;
   std::ifstream(folder_of(device) / "inflight") >> traffic.reads_under_way >>
       traffic.writes_under_way;
-  std::uint64_t of_reads = 0;
-  std::ifstream(folder_of(device) / "stat") >> of_reads >> of_reads >> of_reads >> of_reads >>
-      traffic.writes_done;
+  std::ifstream stat(folder_of(device) / "stat");
+  std::array<std::uint64_t, 12> fields{};
+  for (std::uint64_t& field : fields) stat >> field;
+  traffic.writes_done = fields[4];
+  traffic.all_done = fields[0] + fields[4] + fields[11];
   return traffic;
 }
 

@@ -26,6 +26,7 @@ struct Traffic {
   std::uint64_t reads_under_way = 0;
   std::uint64_t writes_under_way = 0;
   std::uint64_t writes_done = 0;
+  std::uint64_t all_done = 0;  // With reads and discards.
 };
 Traffic traffic_of(const Device& device);
 
