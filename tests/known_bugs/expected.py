@@ -6,6 +6,8 @@ from typing import Iterator
 import nbd
 import pytest
 
+from harness import BIN, run
+
 
 class BrokenPromise(Exception):
     pass
@@ -28,3 +30,14 @@ def shows(reason: str) -> pytest.MarkDecorator:
 def may_show(reason: str) -> pytest.MarkDecorator:
     """For a bug that depends on timing, or on the machine's speed."""
     return pytest.mark.xfail(reason=reason, raises=BrokenPromise, strict=False)
+
+
+def check_scenario(scenario: str) -> None:
+    """Runs `TEST(KnownBug, scenario)`."""
+    # Spelled out, since a keyword would get a dash, for which Google Test only prints its help.
+    done = run(BIN / "known-bug-scenarios", f"--gtest_filter=KnownBug.{scenario}", check=False)
+    assert "1 test from 1 test suite ran" in done.stdout, done
+    # Each scenario traces the check that its bug fails. Any other failure is a new one.
+    assert done.stdout.count(": Failure\n") == done.stdout.count(": the promise\n"), done.stdout
+    with promise():
+        assert done.returncode == 0, done.stdout
