@@ -39,4 +39,4 @@ Only `--json` checked its write, and a failed print threw. Both now pass `cli/st
 | `shard_serving` | Suspected of counting a stand-in. Wrong guess: a stand-in's phase is not `SERVING`. |
 | `NotPromotable`, `Exposed` | Silent while their value is unknown. What makes it so, a silent leader, a hung disk or a silent site, raises `NodeSilent` or a lag alert. |
 | `CertificatesExpire` | Ended when a file could not be loaded: fixed. No metric covers the operator's copy, which only a command can see. |
-| `ScrubOld` | **Left:** a copy that has never finished a first scrub has no age, so nothing fires. The age is absent, not zero, and `status` says "not yet scrubbed". |
+| `ScrubOld` | A copy in its first scrub has no age, and `status` says "not yet scrubbed". That nothing would ever fire for it (N115) was a misreading: `BlockKeeper::counts` gives the age once that pass is 30 days old, as `Checksums.AFirstPassThatNeverEndsDoesNotHide…` shows. |

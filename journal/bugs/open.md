@@ -47,7 +47,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | K24 | `verify` needs a standby, so before a rejoin a promoted site's [second copies](local-copies-go-unchecked.md) are only scrubbed. | None |
 | N113 | A failover can put a database's two shards [on two hosts](n25-split-database-on-both-hosts.md). Neither claims it, and `status` calls it served. | `test_a_database_that_no_host_claims_is_listed_as_unserved` |
-| N115 | By reading, `ScrubOld` [never fires](../audit-of-reports.md) for a copy that has not finished its first scrub. | None |
 | N116 | [The `limit` of 0.2.0](n51-n57-limit-lives-only-in-etcd.md) exits 0 against upgraded nodes, and does nothing. | None |
 | N107 | `attach` calls a carry-back that 0.2.0 left interrupted "half rolled back", and does not name the way out, another `rejoin`. | None |
 
@@ -123,7 +122,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K11 | An old owner that was [frozen with its clocks](frozen-owner-answers-stale-reads.md) can still answer a flush, though no read. | None |
 | K60 | By reading, [a rollback's room](../rollback.md) is judged before the engines have stopped, and is not set aside. If the disk fills, the standby waits. | None |
 | K64 | In the simulator, a config [overtakes a slow `reload`](reload-leaves-a-copy-behind.md), and leaves a copy behind for a second. Just after a lossy restore, `exports` may give a refused name. | None |
-| N54 | The manual is wrong, silent or at odds with itself in over 20 places. It does not say to move the data to a new `data_dir`, to update the other copies of the config after a reload, or how to rebuild a site on new hosts. Its pages disagree on a full disk, on handovers in a backlog and on the longest pause. | None |
 
 ## Gaps in the tests
 

@@ -170,8 +170,10 @@ Status salvage(const Invocation& invocation, const std::string& out) {
         promoted.site, admin::name_a_few(unserved), causes_of(promoted));
   }
   if (!missing.empty()) {
-    return fail("no node is ready to give the writes of {}: start them, and run this again{}",
-                admin::name_a_few(missing), causes_of(status));
+    return fail(
+        "no node is ready to give the writes of {}: start them, and run this again. A node that "
+        "already runs on a new disk has none to give{}",
+        admin::name_a_few(missing), causes_of(status));
   }
   TRY(session.check_nothing_is_left_out(invocation.site));
   if (!on_lost_disks.empty()) {
