@@ -7,6 +7,6 @@
 **Cause.** With no answer a target counts as stopping, so no stop was ordered. Nor was a failed order repeated.
 
 **Fix.** The order is left out only if systemd says that the target is down. It is repeated until systemd takes it, and no new device is mapped before.
-A mapper that restarts in that time still forgets it.
+At first only the process remembered it, so a mapper that restarted in that time forgot (N39). It is now stored with the owed starts, before the device goes.
 
-**Test.** `Mapping.AStopThatSystemdDidNotHearIsOrderedAgain`.
+**Tests.** `Mapping.AStopThatSystemdDidNotHear…`.

@@ -41,8 +41,13 @@ class Devices {
   virtual Status remove(const Device& device) = 0;
 };
 
-// By target: whether the mapper has yet to start it. One that it has started is the operator's.
-using OwedStarts = std::map<std::string, bool>;
+// What systemd has yet to take from the mapper. A target that it has started is the operator's.
+struct Owed {
+  bool start = false;
+  bool stop = false;  // It comes first.
+  bool operator==(const Owed&) const = default;
+};
+using OwedOrders = std::map<std::string, Owed>;  // By target.
 
 class Targets {
  public:
@@ -53,8 +58,8 @@ class Targets {
   virtual bool is_stopping(const std::string& target) = 0;  // Whoever began that. True if unknown.
   virtual bool is_down(const std::string& target) = 0;      // Or someone is stopping it.
   // These outlast the process, as the devices do.
-  virtual OwedStarts recall() = 0;
-  virtual Status remember(const OwedStarts& owed) = 0;
+  virtual OwedOrders recall() = 0;
+  virtual Status remember(const OwedOrders& owed) = 0;
 };
 
 }  // namespace tidemark::map

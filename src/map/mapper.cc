@@ -58,15 +58,18 @@ Status Mapper::follow(const proto::Report& report) {
   TRY(devices);
   std::map<std::string, Database> databases = by_target(*devices, report);
 
-  OwedStarts owed;
+  OwedOrders owed = owed_;
+  std::erase_if(owed, [&](const auto& entry) {
+    return !entry.second.stop && !databases.contains(entry.first);
+  });
   for (const auto& [target, database] : databases) {
-    owed[target] = owed_.contains(target) ? owed_.at(target) : database.devices.empty();
+    bool& start = owed.try_emplace(target, Owed{database.devices.empty()}).first->second.start;
     // Units that need the new device start only if their target is started again.
-    if (database.awaits_a_device && !owed[target]) owed[target] = !targets_.is_down(target);
+    if (database.awaits_a_device && !start) start = !targets_.is_down(target);
   }
   // Devices must be reconnected even if this cannot be stored.
   Status outcome = note(owed);
-  for (const std::string& target : std::set(unstopped_)) {
+  for (const auto& [target, orders] : owed) {
     if (Status stopped = stop_if_owed(target); !stopped) outcome = std::move(stopped);
   }
   in_use_.clear();
@@ -85,13 +88,13 @@ Status Mapper::follow(const proto::Report& report) {
         is_chosen(target) || std::ranges::any_of(database.successors, is_chosen);
     const auto is_whole = follow(target, database, is_released);
     if (!is_whole) outcome = std::unexpected(is_whole.error());
-    if (is_whole.value_or(false) && owed_[target]) to_start.push_back(target);
+    if (is_whole.value_or(false) && owed_[target].start) to_start.push_back(target);
   }
   owed = owed_;
   for (const std::string& target : to_start) {
     const Status started = targets_.start(target);
     if (!started) outcome = started;
-    owed[target] = !started;
+    owed[target].start = !started;
   }
   TRY(note(owed));
   return outcome;
@@ -119,8 +122,8 @@ Result<bool> Mapper::follow(const std::string& target, Database& database, bool 
   for (const auto& [name, device] : database.devices) TRY(devices_.keep(device));
   TRY(grow(database));
   // A database at rest needs no word from systemd.
-  const bool has_work = owed_[target] || database.devices.size() < database.volumes.size();
-  if (unstopped_.contains(target) || (has_work && targets_.is_stopping(target))) return false;
+  const bool has_work = owed_[target].start || database.devices.size() < database.volumes.size();
+  if (owed_[target].stop || (has_work && targets_.is_stopping(target))) return false;
   bool is_whole = !database.volumes.empty() && !database.awaits_a_device;
   for (const auto& [name, volume] : database.volumes) {
     is_whole &= !volume->export_name().empty() && !volume->is_split();
@@ -192,24 +195,26 @@ Status Mapper::release(const std::string& target, const Database& database, bool
 // The next drill is another one, so its target starts whatever became of this one's.
 Status Mapper::stop(const std::string& target, bool is_drill) {
   // If systemd does not answer, a target counts as stopping, but not as down.
-  if (targets_.is_stopping(target) && targets_.is_down(target) && (!is_drill || owed_[target]))
+  if (targets_.is_stopping(target) && targets_.is_down(target) &&
+      (!is_drill || owed_[target].start))
     return {};
-  OwedStarts owed = owed_;
-  owed[target] = owed[target] || is_drill || !targets_.is_down(target);
+  OwedOrders owed = owed_;
+  owed[target] = {.start = owed[target].start || is_drill || !targets_.is_down(target),
+                  .stop = true};
   Status noted = note(owed);
-  unstopped_.insert(target);
   TRY(stop_if_owed(target));
   return noted;
 }
 
 Status Mapper::stop_if_owed(const std::string& target) {
-  if (!unstopped_.contains(target)) return {};
+  if (!owed_[target].stop) return {};
   TRY(targets_.begin_stop(target));
-  unstopped_.erase(target);
-  return {};
+  OwedOrders owed = owed_;
+  owed[target].stop = false;
+  return note(std::move(owed));
 }
 
-Status Mapper::note(OwedStarts owed) {
+Status Mapper::note(OwedOrders owed) {
   if (owed == owed_) return {};
   owed_ = std::move(owed);
   return targets_.remember(owed_);

@@ -50,14 +50,13 @@ class Mapper {
   Status release(const std::string& target, const Database& database, bool is_ordered);
   Status stop(const std::string& target, bool is_drill = false);
   Status stop_if_owed(const std::string& target);
-  Status note(OwedStarts owed);
+  Status note(OwedOrders owed);
 
   Devices& devices_;
   Targets& targets_;
   spdlog::logger& log_;
-  OwedStarts owed_;
-  std::set<std::string> released_;   // The targets that this release has stopped.
-  std::set<std::string> unstopped_;  // Systemd has yet to take the order to stop these.
+  OwedOrders owed_;
+  std::set<std::string> released_;  // The targets that this release has stopped.
   std::vector<std::string> in_use_;
 };
 

@@ -71,16 +71,20 @@ bool SystemdTargets::is_down(const std::string& target) {
   return unit.empty() || job == "stop";
 }
 
-OwedStarts SystemdTargets::recall() {
-  OwedStarts owed;
+OwedOrders SystemdTargets::recall() {
+  OwedOrders owed;
   std::ifstream memory(memory_path_);
-  for (std::string target; memory >> target;) memory >> owed[target];
+  for (std::string target, rest; std::getline(memory >> target, rest);) {
+    std::istringstream(rest) >> owed[target].start >> owed[target].stop;
+  }
   return owed;
 }
 
-Status SystemdTargets::remember(const OwedStarts& owed) {
+Status SystemdTargets::remember(const OwedOrders& owed) {
   std::string text;
-  for (const auto& [target, is_owed] : owed) text += fmt::format("{} {:d}\n", target, is_owed);
+  for (const auto& [target, orders] : owed) {
+    text += fmt::format("{} {:d} {:d}\n", target, orders.start, orders.stop);
+  }
   os::Disk disk;
   return env::replace_file(disk, memory_path_, text);
 }

@@ -18,8 +18,8 @@ class SystemdTargets : public Targets {
   Status begin_stop(const std::string& target) override;
   bool is_stopping(const std::string& target) override;
   bool is_down(const std::string& target) override;
-  OwedStarts recall() override;
-  Status remember(const OwedStarts& owed) override;
+  OwedOrders recall() override;
+  Status remember(const OwedOrders& owed) override;
 
  private:
   bool has_systemd_;

@@ -126,8 +126,8 @@ Status unmap(KernelDevices& kernel, Targets& targets, const std::vector<Device>&
              bool is_forced) {
   std::set<std::string> chosen;
   for (const Device& device : devices) chosen.insert(device.target);
-  OwedStarts owed = targets.recall();
-  for (const std::string& target : chosen) owed[target] = true;
+  OwedOrders owed = targets.recall();
+  for (const std::string& target : chosen) owed[target].start = true;
   TRY(targets.remember(owed));
   for (const std::string& target : chosen) TRY(targets.begin_stop(target));
   if (is_forced) return remove_all(kernel, devices);

@@ -92,8 +92,8 @@ class Mapping : public testing::Test, private Devices, private Targets {
   }
   bool is_stopping(const std::string& one) override { return stopping.contains(one); }
   bool is_down(const std::string& one) override { return !running.contains(one); }
-  OwedStarts recall() override { return owed_; }
-  Status remember(const OwedStarts& owed) override {
+  OwedOrders recall() override { return owed_; }
+  Status remember(const OwedOrders& owed) override {
     owed_ = owed;
     return {};
   }
@@ -105,7 +105,7 @@ class Mapping : public testing::Test, private Devices, private Targets {
   spdlog::logger log_{"map"};
   std::map<std::string, Device> devices_;
   std::vector<std::string> steps_;
-  OwedStarts owed_;
+  OwedOrders owed_;
 
  protected:
   std::optional<Mapper> mapper{std::in_place, static_cast<Devices&>(*this),
@@ -258,6 +258,19 @@ TEST_F(Mapping, AStopThatSystemdDidNotHearIsOrderedAgain) {
   EXPECT_THAT(follow(), ElementsAre("remove a.log"));
   stopping.clear();
   EXPECT_THAT(follow(), IsEmpty());
+  refused.clear();
+  EXPECT_THAT(follow(), ElementsAre("stop " + target));
+  stopping.clear();
+  EXPECT_THAT(follow(), ElementsAre("add a.log", "start " + target));
+}
+
+TEST_F(Mapping, AStopThatSystemdDidNotHearOutlastsTheMapper) {
+  volumes["a.log"].set_export_name("second");
+  refused = target;
+  stopping = {target};
+  EXPECT_THAT(follow(), ElementsAre("remove a.log"));
+  restart_mapper();
+  stopping.clear();
   refused.clear();
   EXPECT_THAT(follow(), ElementsAre("stop " + target));
   stopping.clear();
