@@ -13,6 +13,7 @@ import pytest
 
 from deployment import Deployment
 from harness import BIN, run, wait_until
+from loop_disks import mount_disk
 
 MIB = 1 << 20
 
@@ -22,16 +23,6 @@ def mounts(group: Deployment) -> Iterator[ExitStack]:
     with ExitStack() as stack:
         yield stack
         group.kill("")
-
-
-def mount_disk(mounts: ExitStack, folder: Path, file_system: str, size: int) -> None:
-    image = folder.with_name(folder.name + ".image")
-    folder.mkdir(parents=True)
-    with open(image, "wb") as blank:
-        blank.truncate(size)
-    run(f"mkfs.{file_system}", "-q", *["-m0", "-b4096"] * (file_system == "ext4"), image)
-    run("mount", "-o", "loop", image, folder)
-    mounts.callback(run, "umount", "--lazy", folder)
 
 
 def fill(folder: Path) -> None:
