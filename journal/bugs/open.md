@@ -47,7 +47,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | K24 | `verify` needs a standby, so before a rejoin a promoted site's [second copies](local-copies-go-unchecked.md) are only scrubbed. | None |
 | N113 | A failover can put a database's two shards [on two hosts](n25-split-database-on-both-hosts.md). Neither claims it, and `status` calls it served. | `test_a_database_that_no_host_claims_is_listed_as_unserved` |
-| N116 | [The `limit` of 0.2.0](n51-n57-limit-lives-only-in-etcd.md) exits 0 against upgraded nodes, and does nothing. | None |
+| N116 | [The `limit` of 0.2.0](n51-n57-limit-lives-only-in-etcd.md) exits 0 against upgraded nodes, and does nothing. | `test_an_old_limit_works_or_fails` |
 | N107 | `attach` calls a carry-back that 0.2.0 left interrupted "half rolled back", and does not name the way out, another `rejoin`. | None |
 
 ## Security
@@ -67,15 +67,14 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N36 | With a journal that was [copied with reflinks](journal-shares-its-blocks.md) while its node ran, a full disk fails writes. | `test_a_journal_that_was_copied_in_use_fails_no_write` |
 | N59 | A source node [cannot start on a full XFS](no-start-on-a-full-xfs.md). | `test_a_source_node_starts_on_a_full_xfs` |
 | N38 | [A dead host's shard](dead-hosts-bar-outlasts-its-reason.md) is never handed over if the host died before a rejoin with `start_unconfirmed`, in a switchover that was then cancelled, or with a bar that 0.2.0 wrote. | `test_a_host_that_may_start_unconfirmed_is_handed_over_after_the_rejoin` |
-| N39 | By reading, a mapper that restarts while systemd does not answer [forgets a stop](mapper-forgets-a-stop.md). | None |
 | N85 | On a host with the mapper and udev, [a growth](growth-under-udev-ends-an-engine.md) ends an engine's TCP connection. | None but K33's |
 | K35 | [A change of role](u06-role-changes-block-the-loop.md) reads files on the loop, and waits there for a job. All the node's shards wait, for ever on a hung disk. By reading, `Reserve::release` syncs there too. | `NoChangeOfRoleUsesTheDiskOnTheLoop` |
 | K37 | With the link down, writes wait for `confirm` after a shard restarts with its local copy away, and just after a handover. So they do after the whole site restarts, which must stay: it may have been deposed. | `test_a_restarted_shard_writes_without_the_link_and_its_local_copy` |
 | K36 | A host's requests wait if both its mirrors and the source's etcd are down, even while the link is up. | `test_a_host_writes_without_its_mirrors_and_etcd` |
 | K63 | There is no handover while the link is down or has a backlog, or before a rejoin ends. No third copy is made. | `test_a_dead_hosts_shard_is_handed_over_without_the_link` |
-| K44 | By reading, a node's crash within [the freeze of a growth](growth-hangs-the-mapper.md) gives that kernel device errors instead of a pause. | None |
+| K44 | A node's crash within [the freeze of a growth](growth-hangs-the-mapper.md) gives that kernel device errors instead of a pause. | `test_a_device_waits_through_a_crash_as_it_grows` |
 | K43 | In the simulator, a host that is [detached before it has ever run](../attacks-on-recovery.md#fresh-seeds) waits for a `reload`, and only its log says so. Two [upgrades with a lost disk](upgrade-with-a-lost-disk.md) wait likewise. | None |
-| K42 | [Sixty hosts that start on four cores](g08-redial-storm.md) take over 2 min. | None |
+| K42 | [Sixty hosts that start on four cores](g08-redial-storm.md) take over 2 min. | `test_sixty_hosts_start_on_four_cores` |
 
 ## A command hangs or fails
 
@@ -101,6 +100,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K48 | So does a host that [ships slower than it writes](r04m-slow-shipper.md). | `AHostThatShipsSlowerThanItWritesHoldsNoImageBack` |
 | K50 | [A volume that neither standby copy can hold](h07-volume-too-large.md) stops its whole shard from shipping. | `test_a_volume_that_no_standby_can_hold_stalls_no_other` |
 | K51 | Nothing commits while either site's etcd has no majority. | `test_cuts_commit_without_the_standbys_etcd` |
+| N118 | A busy host that has [lost its peers](missed-patient-cut-is-not-retried.md), but not the link, puts the whole image over 30 s behind. | `test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s` |
 | K52 | A host that dies with no mirrors stalls the whole image, which no fix can change. But a shard also has none for a while after its volumes change. | `test_a_dead_host_with_no_mirrors_holds_no_image_back` |
 | N67 | A host whose network flaps held the whole image for 43 s, in 1 of 4 runs. On 0.2.0, seed 90003761 ends with a lost disk that is never restored. | None |
 | K53 | In about 1 of 5 [runs](../backlog-runs.md), a link that flaps during a resync sends the source to the other copy each time, and progress inside a large cycle is lost. | None |
