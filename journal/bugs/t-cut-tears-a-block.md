@@ -34,4 +34,7 @@ stream of such writes would leave no cut at all. Making `NO_HOLE` one change: it
 (`NbdSession.NoHoleErasesNothingThatWasWrittenAfterItShowed`). A write that waited for a full disk held every cut, so cuts no longer wait for that one
 (`test_cuts_go_on_while_a_large_write_waits_for_a_full_disk`).
 
+**A hole beside another's write (N117),** found by a reader of that change. Leaving out the whole step left up to 128 KiB unwritten. A step now ends where the other's bytes begin, and only those are left out:
+`NbdSession.NoHoleLeavesNoneBesideAnothersWrite`. Past 1,024 such places within one request, the smallest gaps between them are still left out.
+
 **What is left.** On a full disk, a cut therefore still tears the request. If the node stops between the parts, the request fails and the source keeps those that it has, as a disk would. Later cuts copy that.

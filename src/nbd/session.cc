@@ -184,9 +184,9 @@ Session::Step Session::step_request() {
 // Export::zero may leave a hole, so zeroes that must be allocated are written out. The request
 // stays at the front meanwhile, under the same bounds and order as a series of writes. The whole
 // range is zeroed first, so that those change no content, and no cut or crash tears the request.
-// A step is left out if another connection has changed any of it since.
+// What another connection has changed since is left out.
 Session::Step Session::step_fill(const Request& request) {
-  const std::uint32_t length = part_of(request, fill_->passed_on, kFillBytes).length;
+  std::uint32_t length = part_of(request, fill_->passed_on, kFillBytes).length;
   if (length == 0 || !fill_->status) {
     if (fill_->unanswered > 0) return Wants::kRoom;
     account_.stop_waiting();
@@ -199,10 +199,14 @@ Session::Step Session::step_fill(const Request& request) {
     return std::nullopt;
   }
   const std::uint64_t offset = request.offset + fill_->passed_on;
-  if (fill_->is_zeroed && traffic_->changed_in_fill.at(*user_).overlaps(offset, length)) {
-    fill_->passed_on += length;
-    turn_cost_ += kRequestOverheadBytes;
-    return std::nullopt;
+  if (fill_->is_zeroed) {
+    const Ranges& changed = traffic_->changed_in_fill.at(*user_).second;
+    length = static_cast<std::uint32_t>(changed.first_run(offset, length));
+    if (changed.overlaps(offset, length)) {
+      fill_->passed_on += length;
+      turn_cost_ += kRequestOverheadBytes;
+      return std::nullopt;
+    }
   }
   if (!reserve(request, kRequestOverheadBytes + length)) return Wants::kRoom;
   TRY(take_place_in_order(request));
@@ -215,7 +219,7 @@ Session::Step Session::step_fill(const Request& request) {
     self->settle();
   };
   if (!std::exchange(fill_->is_zeroed, true)) {
-    traffic_->changed_in_fill[*user_] = {};
+    traffic_->changed_in_fill[*user_] = {request, {}};
     terms_.volume->zero(request.offset, request.length, fua, std::move(done));
     return std::nullopt;
   }
@@ -294,8 +298,12 @@ Status Session::take_place_in_order(const Request& request) {
           "one user: attach any reader to {}{}",
           terms_.name, kReadOnlySuffix);
     }
-    for (auto& [filler, changed] : traffic_->changed_in_fill) {
-      if (filler != *user_) changed.add(request.offset, request.length);
+    for (auto& [filler, fill] : traffic_->changed_in_fill) {
+      auto& [whole, changed] = fill;
+      if (filler != *user_ && request.offset < whole.offset + whole.length &&
+          whole.offset < request.offset + request.length) {
+        changed.add(request.offset, request.length);
+      }
     }
   }
   ++own_requests_;

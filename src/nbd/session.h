@@ -46,8 +46,9 @@ struct Commons {
   struct Traffic {
     std::uint64_t requests = 0;
     Sharing sharing;
-    // For each session that is in a Fill: what others have changed since its range was zeroed.
-    std::map<Sharing::UserId, Ranges> changed_in_fill;
+    // For each session that is in a Fill: what others have changed of its range since it was
+    // zeroed.
+    std::map<Sharing::UserId, std::pair<Request, Ranges>> changed_in_fill;
     Lane writes;
     Lane reads;
     Usage usage;

@@ -401,6 +401,17 @@ TEST_F(NbdSession, NoHoleErasesNothingThatWasWrittenAfterItShowed) {
   EXPECT_TRUE(volume_.content == Bytes(kSize - 512, '\0') + Bytes(512, 'n'));
 }
 
+TEST_F(NbdSession, NoHoleLeavesNoneBesideAnothersWrite) {
+  volume_.stalled = true;
+  FakeLink& filler = connect();
+  filler.exchange(request(kWriteZeroes, 0, kSize, command_flag::kNoHole));
+  connect().exchange(write_request(kSize - 1024, Bytes(512, 'n')));
+  volume_.end_stall();
+  EXPECT_EQ(filler.exchange(), simple_reply(0, 0));
+  EXPECT_EQ(volume_.written_since_zeroing, kSize);
+  EXPECT_EQ(std::ranges::count(volume_.content, 'n'), 512);
+}
+
 TEST_F(NbdSession, TheReadOnlyNameChangesNothingAndEndsNobody) {
   is_tcp_ = true;
   FakeLink& engine = connect();
