@@ -64,6 +64,30 @@ def test_it_is_not_attached_after_that_release_has_promoted_it(group: Deployment
     assert group.connect("west", VOLUME).pread(SIZE, 0) == DAMAGED
 
 
+def test_the_promoted_half_keeps_its_undo_and_its_mark(group: Deployment) -> None:
+    undo = leave_half_done(group)
+    group.wait_until_replicated()
+    group.tidemark("promote", site="west", yes=True)
+    upgrade(group)
+    wait_until(lambda: group.status("west")["serving"], "the west to serve")
+    kept = group.tidemark("snapshot", "delete", undo, site="west", check=False)
+    assert kept.returncode == 1 and "a rollback is using" in kept.stderr
+    assert f"--to {undo}" in str(group.status("west")["problems"])
+
+
+def test_it_is_not_attached_though_that_release_has_deleted_its_undo(group: Deployment) -> None:
+    undo = leave_half_done(group)
+    group.wait_until_replicated()
+    group.tidemark("promote", site="west", yes=True)
+    for snapshot in json.loads(group.tidemark("snapshot", "list", site="west", json=True).stdout):
+        group.tidemark("snapshot", "delete", snapshot["name"], site="west")
+    upgrade(group)
+    wait_until(lambda: group.status("west")["serving"], "the west to serve")
+    refused = group.tidemark("attach", site="west", yes=True, check=False)
+    assert refused.returncode == 1 and undo in refused.stderr
+    group.tidemark("attach", "db000", site="west", yes=True, even_if_mixed=True)
+
+
 def test_it_keeps_its_snapshots_and_can_be_finished_and_undone(group: Deployment) -> None:
     undo = leave_half_done(group)
     upgrade(group)

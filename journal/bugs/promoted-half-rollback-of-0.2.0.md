@@ -10,6 +10,11 @@
 
 **Cost.** One whose rollback had ended, and that is withheld for another reason, needs `--even-if-mixed`.
 
-**Left.** Nothing keeps that rollback's snapshots. Once the undo is deleted or has expired, or after `promote --at` or another change of roles, there is no sign.
+**That was not enough.** Nothing kept the undo, a silent copy counted as having none, and `promote --at` or another change of roles left no sign.
+Now the owner writes the rollback into its layout as it starts (`node/older_rollbacks`), from where it goes wherever the content does. It also goes by an undo that has ended,
+unless the promoted cut lacked a shard of it, which explains the withholding too. Every copy keeps such an undo. `attach` still asks the other copies, as the owner may have missed
+the snapshot, and refuses while one is silent.
 
-**Test.** `test_it_is_not_attached_after_that_release_has_promoted_it`.
+**Left.** 0.2.0 stored nothing else. If it has itself restored the shard since, or deleted the undo of a database that was also detached, nothing can tell.
+
+**Tests.** The first three of `tests/test_rollback_upgrade.py`.

@@ -34,8 +34,6 @@ std::string new_life(const Copy& copy);
 // Each gives true if it changed the state.
 bool follow_configured_volumes(Copy& copy);
 bool drop_removed_volumes(Copy& copy);
-// 0.2.0 noted a rollback that had not ended beside the layout.
-void move_rollbacks_into_layout(proto::ShardState& state);
 // For an epoch that begins where the last one's source was at `source_lsn`.
 void take_volumes_at(Copy& copy, Lsn source_lsn);
 

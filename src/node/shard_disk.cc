@@ -5,6 +5,7 @@
 #include "env/presence.h"
 #include "node/found_data.h"
 #include "node/layouts.h"
+#include "node/older_rollbacks.h"
 #include "restore/protocol.h"
 #include "restore/waiting_room.h"
 #include "store/stamp.h"

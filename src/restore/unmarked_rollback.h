@@ -1,5 +1,6 @@
 // A promotion by 0.2.0 withheld half a rollback, but did not note why. All that is left to tell is
-// the rollback's undo snapshot.
+// the rollback's undo snapshot. An owner that has it notes the rollback itself, but it may be on
+// other copies alone.
 #pragma once
 
 #include "admin/desk.h"
