@@ -1,8 +1,16 @@
 """A drill keeps its writes beside other work."""
 
-from drills import connect, start_drill, write_and_replicate
-from harness import Lab, wait_until
+import json
+import re
+from pathlib import Path
+
+import pytest
+
+from deployment import Deployment
+from drills import connect, next_point, start_drill, write_and_replicate
+from harness import BIN, Lab, wait_until
 from steps import BLOCK, MAIL, edit, small_lab
+from test_rollback_upgrade import RELEASED, upgrade
 
 
 def test_a_drill_outlasts_a_restore_at_the_source(lab: Lab) -> None:
@@ -46,3 +54,30 @@ def test_a_drill_on_a_node_that_is_cut_off_is_given_up_only_with_yes(lab: Lab) -
         assert refused.returncode == 1 and "--yes" in refused.stderr
     lab.tidemark("drill", "stop", site="west", yes=True, check=False)
     assert connect(start_drill(lab)["db000.data"]).pread(BLOCK, 0) == bytes(BLOCK)
+
+
+@pytest.mark.parametrize("remover", [RELEASED, BIN / "tidemark"], ids=["0.2.0", "this"])
+def test_no_command_takes_a_point_without_a_removed_volume_for_whole(
+        group: Deployment, remover: Path) -> None:
+    group.program = group.command_program = remover
+    group.init()
+    plain = group.config.read_text() + '\n[history]\nwindow = "5min"\ninterval = "1s"\n'
+    [shard, *_] = re.findall(r"\[shards\.([\w-]+)\]", plain)
+    group.config.write_text(
+        f'{plain}[[shards.{shard}.volumes]]\nname = "db000.index"\nsize = "1MiB"\n')
+    group.start()
+    point = next_point(group)
+    group.config.write_text(plain)
+    group.tidemark("reload", site="east", yes=True)
+    upgrade(group)
+    wait_until(lambda: group.status("east")["serving"], "the east to serve")
+    group.wait_until_replicated()
+    drill = group.tidemark("drill", "start", site="west", at=point, json=True)
+    assert json.loads(drill.stdout).get("removed_volumes") == ["db000.index"]
+    group.tidemark("snapshot", "create", "then", site="west", at=point)
+    for refused in (
+            group.tidemark("snapshot", "exports", "then", site="west", check=False),
+            group.tidemark("rollback", "db000", site="east", to="then", yes=True, check=False)):
+        assert refused.returncode == 1 and "then had volume db000.index" in refused.stderr
+    promoted = group.tidemark("promote", site="west", at=point, yes=True, json=True)
+    assert json.loads(promoted.stdout)["withheld_volumes"] == ["db000.data", "db000.log"]

@@ -11,7 +11,12 @@ since its point. `rollback` refuses, until `--without-volume` names it.
 
 **Rejected.** A position in the shard's layout: a whole shard can be removed, and its layout goes with it. A cut's number is a place in every journal.
 
-**Left.** A removal that 0.2.0 made has no such note. Drills and snapshots' exports show the remaining volumes as before.
+**Other routes.** A drill, a snapshot that was made from such a point, and `snapshot exports --database` showed the remaining volumes with no word. All now ask
+`history/removed_volumes`. A removal that 0.2.0 made has no note, but each copy's point lists the volumes that it had, so the copies name those that are gone.
+The test is `test_no_command_takes_a_point_without_a_removed_volume_for_whole`.
+
+**Left.** 0.2.0 did not store a removed volume's database, so its name decides, as it does by default. To count it for every database would bar ordinary rollbacks.
+If 0.2.0 removed its whole shard, no copy is left to name it.
 
 **Test.** `RemovedVolume.OnlyAPointThatHadItIsRefused`, and `test_a_point_that_has_lost_a_volume_is_withheld`.
 

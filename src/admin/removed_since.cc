@@ -16,11 +16,4 @@ Result<group::Edition> latest_edition(Desk& desk, const std::string& site) {
   return latest != nullptr ? *latest : group::Edition{};
 }
 
-Result<group::DatabaseOf> removed_since(Desk& desk, const std::string& site, std::uint64_t epoch,
-                                        std::uint64_t cut) {
-  const auto edition = latest_edition(desk, site);
-  TRY(edition);
-  return group::removed_since(*edition, epoch, cut);
-}
-
 }  // namespace tidemark::admin

@@ -1,4 +1,4 @@
-// Asks a site which volumes a point of the history has lost to a reload.
+// Asks a site for its config, which tells when each volume came and went.
 #pragma once
 
 #include "admin/desk.h"
@@ -8,7 +8,5 @@ namespace tidemark::admin {
 
 // Blank if the group has none yet.
 Result<group::Edition> latest_edition(Desk& desk, const std::string& site);
-Result<group::DatabaseOf> removed_since(Desk& desk, const std::string& site, std::uint64_t epoch,
-                                        std::uint64_t cut);
 
 }  // namespace tidemark::admin

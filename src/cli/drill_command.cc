@@ -6,6 +6,7 @@
 #include "cli/output.h"
 #include "config/quantity.h"
 #include "history/moment.h"
+#include "history/removed_volumes.h"
 #include "history/site_drill.h"
 #include "history/site_snapshots.h"
 #include "wire/record.h"
@@ -77,7 +78,13 @@ DrillStatus inspect(Session& session, SiteDrill& drill) {
   return status;
 }
 
-void print_exports(const config::Config& config, const DrillStatus& drill) {
+void print_exports(const Session& session, const DrillStatus& drill) {
+  const config::Config& config = session.config();
+  report()["removed_volumes"] = Json::array();
+  for (const auto& gone : history::removed_since(config, session.edition(), drill.point)) {
+    fmt::print(stderr, "The drill is not whole: {}.\n", history::describe_removal(gone));
+    report()["removed_volumes"].push_back(gone.first);
+  }
   report()["point"] = json_of(drill.point);
   Json& all = report()["exports"] = Json::array();
   for (const auto& [shard, node] : drill.node_of) {
@@ -100,7 +107,7 @@ void print_exports(const config::Config& config, const DrillStatus& drill) {
 Status list(Session& session, SiteDrill& drill, const DrillOptions& /*options*/) {
   const DrillStatus status = inspect(session, drill);
   if (status.node_of.empty()) return fail("no drill is running where nodes answer");
-  print_exports(session.config(), status);
+  print_exports(session, status);
   return status.is_whole ? Status{} : fail("the drill does not run on every shard of its cut");
 }
 
@@ -130,7 +137,7 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
   const auto status = session.await<Result<DrillStatus>>(
       [&](auto done) { original ? drill.start_from(*original, done) : drill.start(at, done); });
   TRY(status);
-  print_exports(session.config(), *status);
+  print_exports(session, *status);
   fmt::print(stderr, "A drill is running at {}. What is written to it will be thrown away.\n",
              describe(session.config(), *status));
   for (const auto& [name, shard] : session.config().shards) {

@@ -11,6 +11,7 @@
 #include "cli/restore_command.h"
 #include "config/quantity.h"
 #include "group/placement.h"
+#include "history/removed_volumes.h"
 
 namespace tidemark::cli {
 namespace {
@@ -146,10 +147,10 @@ Status rehearse(Session& session, const PromoteOptions& options) {
 
 // What is left of a database is no whole image of it.
 Status add_diminished_databases(Session& session, history::Reservation& past) {
-  const auto removed = admin::removed_since(session.desk(), session.site(), past.point.epoch(),
-                                            past.point.cut().number());
-  TRY(removed);
-  for (const auto& [gone, database] : *removed) {
+  const auto edition = admin::latest_edition(session.desk(), session.site());
+  TRY(edition);
+  for (const auto& [gone, database] :
+       history::removed_since(session.config(), *edition, past.point)) {
     fmt::print("Database {} then had volume {}, which has been removed since.\n", database, gone);
     for (const auto& [name, shard] : session.config().shards) {
       for (const config::Volume& volume : shard.volumes) {

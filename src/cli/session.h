@@ -57,6 +57,7 @@ class Session {
   std::set<std::string> volumes_only_in_the_file() const;
   // Of that config. Empty if no node that answered holds one.
   const std::string& group_text() const { return group_text_; }
+  const group::Edition& edition() const { return edition_; }  // The same.
   const std::string& site() const { return site_; }
   os::Runtime& runtime() const { return *runtime_; }
   setup::KeyRing& key_ring() { return key_ring_; }

@@ -4,6 +4,7 @@
 #include "cli/output.h"
 #include "config/quantity.h"
 #include "history/protocol.h"
+#include "history/removed_volumes.h"
 #include "history/site_snapshots.h"
 
 namespace tidemark::cli {
@@ -31,10 +32,24 @@ std::string end_of(const SnapshotStatus& status) {
   return date_of(status.about.created_unix_ms() + status.about.keep_ms());
 }
 
-std::vector<std::string> problems_of(const config::Config& config, SnapshotStatus status) {
+// Of these databases, or of all that it was made of.
+Status check_whole(const Session& session, const SnapshotStatus& status,
+                   const std::set<std::string>& databases = {}) {
+  TRY(status.check_readable(session.config(), databases));
+  for (const auto& gone :
+       history::removed_since(session.config(), session.edition(), status.about.point())) {
+    if (std::ranges::count(status.about.databases(), gone.second) == 0) continue;
+    if (!databases.empty() && !databases.contains(gone.second)) continue;
+    return fail("snapshot {} is not whole: {}", status.about.name(),
+                history::describe_removal(gone));
+  }
+  return {};
+}
+
+std::vector<std::string> problems_of(const Session& session, SnapshotStatus status) {
   std::vector<std::string> problems;
   status.about.clear_keeps_only_changes();
-  if (const Status whole = status.check_readable(config); !whole) {
+  if (const Status whole = check_whole(session, status); !whole) {
     problems.push_back(whole.error().message);
   }
   if (!status.shards_on_one_copy.empty()) {
@@ -44,7 +59,7 @@ std::vector<std::string> problems_of(const config::Config& config, SnapshotStatu
   return problems;
 }
 
-Json json_of(const config::Config& config, const SnapshotStatus& status) {
+Json json_of(const Session& session, const SnapshotStatus& status) {
   const history::proto::NamedSnapshot& about = status.about;
   return {{"name", about.name()},
           {"time", date_of(about.point().unix_ms())},
@@ -54,19 +69,19 @@ Json json_of(const config::Config& config, const SnapshotStatus& status) {
           {"expires", about.keep_ms() == 0 ? Json() : Json(end_of(status))},
           {"databases", std::vector(about.databases().begin(), about.databases().end())},
           {"used_bytes", status.bytes},
-          {"readable", status.check_readable(config).has_value()},
+          {"readable", check_whole(session, status).has_value()},
           {"only_changes", about.keeps_only_changes()},
-          {"problems", problems_of(config, status)}};
+          {"problems", problems_of(session, status)}};
 }
 
-void print_line(const config::Config& config, const SnapshotStatus& status) {
+void print_line(const Session& session, const SnapshotStatus& status) {
   const history::proto::NamedSnapshot& about = status.about;
   fmt::print("{} {} cut {}, {}{}, kept until {}, of {}\n", about.name(),
              date_of(about.point().unix_ms()), about.point().cut().number(),
              about.keeps_only_changes() ? "only its changes, " : "",
              config::format_size(status.bytes), about.keep_ms() == 0 ? "deleted" : end_of(status),
              admin::name_a_few({about.databases().begin(), about.databases().end()}));
-  for (const std::string& problem : problems_of(config, status))
+  for (const std::string& problem : problems_of(session, status))
     fmt::print(stderr, "{}\n", problem);
 }
 
@@ -89,8 +104,8 @@ Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& opti
   const auto made =
       session.await<Result<SnapshotStatus>>([&](auto done) { site.create(order, done); });
   TRY(made);
-  report() = json_of(session.config(), *made);
-  if (!speaks_json()) print_line(session.config(), *made);
+  report() = json_of(session, *made);
+  if (!speaks_json()) print_line(session, *made);
   std::set<std::string> lacking;
   for (const auto& [name, shard] : session.config().shards) {
     for (const config::Volume& volume : shard.volumes) lacking.insert(volume.database);
@@ -109,8 +124,7 @@ Status list(Session& session, SiteSnapshots& site, const SnapshotOptions& /*opti
   for (const std::string& problem : listed.problems) fmt::print(stderr, "{}\n", problem);
   Json& all = report() = Json::array();
   for (const SnapshotStatus& one : listed.snapshots) {
-    speaks_json() ? all.push_back(json_of(session.config(), one))
-                  : print_line(session.config(), one);
+    speaks_json() ? all.push_back(json_of(session, one)) : print_line(session, one);
   }
   if (listed.silent_shards.empty()) return {};
   return fail("there may be more, since no copy of {} answers", *listed.silent_shards.begin());
@@ -145,7 +159,7 @@ Status list_exports(Session& session, SiteSnapshots& site, const SnapshotOptions
   const auto listed = session.await<SnapshotList>([&](auto done) { site.list(done); });
   const auto status = listed.find(options.name);
   TRY(status);
-  const Status whole = status->check_readable(config, options.databases);
+  const Status whole = check_whole(session, *status, options.databases);
   if (status->about.keeps_only_changes()) return whole;
   const auto earlier = find_earlier(listed, *status, options.since);
   TRY(earlier);

@@ -1,5 +1,8 @@
 #include "group/stays.h"
 
+#include <algorithm>
+
+#include "base/birth.h"
 #include "base/rules.h"
 
 namespace tidemark::group {
@@ -28,16 +31,22 @@ void note_stays(const Edition& before, const DatabaseOf& removed, std::uint64_t 
   }
 }
 
-DatabaseOf removed_since(const Edition& edition, std::uint64_t epoch, std::uint64_t cut) {
+DatabaseOf removed_since(const Edition& edition, std::uint64_t epoch, std::uint64_t cut,
+                         const std::set<std::string>& missed) {
   auto precedes_it = [&](const Edition::Moment& moment) {
     return std::pair(moment.epoch(), moment.cut()) < std::pair(epoch, cut);
   };
   DatabaseOf removed;
   for (const Edition::Birth& birth : edition.births()) {
+    const std::string& name = birth.volume();
+    if (missed.contains(name) && birth.stamp() > known_birth(0) &&
+        std::ranges::none_of(birth.stays(), &Edition::Stay::has_until)) {
+      removed[name] = name.substr(0, name.find('.'));
+    }
     for (const Edition::Stay& stay : birth.stays()) {
       if (stay.has_until() && precedes_it(stay.from()) && !precedes_it(stay.until()) &&
           rule_holds("a-removal-has-a-position")) {
-        removed[birth.volume()] = stay.database();
+        removed[name] = stay.database();
       }
     }
   }

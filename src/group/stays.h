@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "group/edition.h"
 
@@ -13,8 +14,11 @@ using DatabaseOf = std::map<std::string, std::string>;  // By volume.
 // Notes in `next` what it adds to `before`, and what it removes, after `cut` of its own epoch. Call
 // it before the edition is signed.
 void note_stays(const Edition& before, const DatabaseOf& removed, std::uint64_t cut, Edition& next);
-// The volumes that the group had at that cut, and has lost since.
-DatabaseOf removed_since(const Edition& edition, std::uint64_t epoch, std::uint64_t cut);
+// The volumes that the group had at that cut, and has lost since. 0.2.0 noted neither the time
+// of a removal nor the database. So those count if the copies name them as `missed`, each for the
+// database that its name implies.
+DatabaseOf removed_since(const Edition& edition, std::uint64_t epoch, std::uint64_t cut,
+                         const std::set<std::string>& missed);
 // By the epoch and cut after which they came: the present volumes that a reload has added.
 std::map<std::pair<std::uint64_t, std::uint64_t>, std::set<std::string>> arrivals_in(
     const Edition& edition);

@@ -64,6 +64,7 @@ void Timetable::add(const std::string& shard, const proto::State& state) {
     entry.holders.insert(id_of(shard));
     if (point.evicted().empty()) entry.whole_holders.insert(id_of(shard));
     entry.evicted.insert(point.evicted().begin(), point.evicted().end());
+    entry.removed.insert(point.removed().begin(), point.removed().end());
     entry.copies.insert(copies_);
     entry.needed.insert(members.shards().begin(), members.shards().end());
     entry.needs_all |= members.shards().empty();
@@ -125,6 +126,7 @@ std::vector<proto::Point> Timetable::points_where(const config::Config& config,
     *point.mutable_cut() = entry.cut;
     point.set_epoch(key.epoch);
     if (!is_whole) point.mutable_evicted()->Assign(entry.evicted.begin(), entry.evicted.end());
+    point.mutable_removed()->Assign(entry.removed.begin(), entry.removed.end());
     point.set_unix_ms(std::max(date_ms, free_ms));
     point.mutable_members()->mutable_shards()->Assign(entry.holders.begin(), entry.holders.end());
   }

@@ -41,6 +41,7 @@ class Timetable {
     std::set<std::uint64_t> holders;
     std::set<std::uint64_t> whole_holders;  // With every volume that they had then.
     std::set<std::string> evicted;
+    std::set<std::string> removed;
     std::set<std::uint64_t> needed;
     std::set<int> copies;
     bool needs_all = false;

@@ -95,7 +95,9 @@ void Window::enter_epoch(std::uint64_t epoch) {
 proto::Point Window::point_of(const Step& step) const {
   proto::Point point = step.point;
   for (const proto::PastVolume& volume : step.volumes) {
-    if (!step.hold->has(volume_id(volume.name())) && copy_.still_has(volume)) {
+    if (!copy_.still_has(volume)) {
+      point.add_removed(volume.name());
+    } else if (!step.hold->has(volume_id(volume.name()))) {
       point.add_evicted(volume.name());
     }
   }

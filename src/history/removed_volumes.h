@@ -1,0 +1,15 @@
+// What is left of a database that has lost a volume is no whole image of it at an earlier point.
+#pragma once
+
+#include "config/config.h"
+#include "group/stays.h"
+#include "history/history.pb.h"
+
+namespace tidemark::history {
+
+// Only of the databases that `config` still has.
+group::DatabaseOf removed_since(const config::Config& config, const group::Edition& edition,
+                                const proto::Point& point);
+std::string describe_removal(const group::DatabaseOf::value_type& removed);
+
+}  // namespace tidemark::history
