@@ -81,3 +81,18 @@ def test_no_command_takes_a_point_without_a_removed_volume_for_whole(
         assert refused.returncode == 1 and "then had volume db000.index" in refused.stderr
     promoted = group.tidemark("promote", site="west", at=point, yes=True, json=True)
     assert json.loads(promoted.stdout)["withheld_volumes"] == ["db000.data", "db000.log"]
+
+
+def test_no_second_drill_starts_after_the_other_copy_restarts(lab: Lab) -> None:
+    small_lab(lab, hosts=1)
+    lab.wait_until_on_every_copy()
+    uri = start_drill(lab)["db000.data"]
+    connect(uri).pwrite(MAIL, 0)
+    runner, other = ("west-0", "west-1") if "west-0" in uri else ("west-1", "west-0")
+    lab.kill(other)
+    lab.start(other)
+    lab.wait_until_on_every_copy()
+    lab.isolate(runner)
+    lab.wait_until_replicated()
+    done = lab.tidemark("drill", "start", site="west", check=False)
+    assert done.returncode == 1

@@ -11,6 +11,9 @@ may be on one node, the command also tells each shard's other copy when it start
 
 **Rejected.** Refusing whenever a copy is silent: a drill must work with a node down.
 
-**Cost.** After a node dies with a drill, the next needs `drill stop --yes` first. If the only nodes that know of a drill have restarted, a second still starts, but ends nothing of the first.
+**Cost.** After a node dies with a drill, the next needs `drill stop --yes` first.
 
-**Tests.** `LastingDrill.NoOtherStartsWhileItsNodeIsSilent`, `SilentDrill.*`, `test_a_drill_on_a_node_that_is_cut_off_is_given_up_only_with_yes`.
+**That note was only in memory** (N82), and a copy that was away never got it. It is now a file, and the copy that runs the drill tells one that missed the command.
+If the two have not met since, or that file could not be stored, a second drill still starts. It ends nothing of the first.
+
+**Tests.** `LastingDrill.NoOtherStartsWhileItsNodeIsSilent`, `SilentDrill.*`, `test_a_drill_on_a_node_that_is_cut_off_is_given_up_only_with_yes`, `test_no_second_drill_starts_after_the_other_copy_restarts`.

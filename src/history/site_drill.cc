@@ -349,10 +349,14 @@ void SiteDrill::export_views(const Lines& lines) {
 }
 
 void SiteDrill::tell_the_other_copies(const DrillStatus& status) {
-  Lines others = lines_where([](const proto::State&) { return true; });
+  const Lines heard = lines_where([](const proto::State&) { return true; });
+  Lines others = heard;
   std::erase_if(others, [&](const Line* line) {
     const auto node = status.node_of.find(line->shard());
-    return node == status.node_of.end() || node->second == line->node();
+    // The copy that runs it passes the news on to a silent one.
+    const bool are_all_heard = std::ranges::count(heard, line->shard(), &Line::shard) ==
+                               std::ranges::count(lines_.all(), line->shard(), &Line::shard);
+    return node == status.node_of.end() || (node->second == line->node() && are_all_heard);
   });
   if (others.empty()) return finish(status);
   proto::Request note;

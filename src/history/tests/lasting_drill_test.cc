@@ -143,6 +143,27 @@ TEST(SilentDrill, IsKnownThoughNoNodeThatAnswersRunsAPartOfIt) {
   EXPECT_OK(rig.start_drill());
 }
 
+TEST(SilentDrill, IsKnownToACopyThatHasRestartedOrWasAway) {
+  for (const bool was_away : {false, true}) {
+    Rig rig(1, simulator::Shape{.east_nodes = 1, .shards = 1});
+    ASSERT_OK(rig.start(simulator::kLight));
+    if (was_away) rig.machine("west-1").kill();
+    rig.run_for(5s);
+    ASSERT_OK(rig.start_drill());
+    rig.machine("west-1").power_cut();
+    rig.hosts().start("west-1");
+    rig.run_for(5s);
+    rig.machine("west-0").pause();
+    rig.run_for(10s);
+    EXPECT_FALSE(rig.start_drill()) << was_away;
+    ASSERT_OK(rig.stop_drill());
+    rig.run_for(1s);
+    rig.hosts().start("west-1");
+    rig.run_for(10s);
+    EXPECT_OK(rig.start_drill());
+  }
+}
+
 // The applier needs several jobs for what the journal takes in one, so it lags.
 void outrun_the_disk(Rig& rig) {
   rig.machine("west-0").timing().disk = 3s;
