@@ -17,6 +17,8 @@ Drills, exports and rollbacks read such a copy last.
 
 **Left.** `promote --at` took 22 s. A trace shows 0.3 s for the history, and then two waits of 10 s. By reading, the freeze has `Reserve::release`
 sync on the loop, which silences the hung node. The command waits out the channel's silence limit, and then the stall grace.
-If every copy of a shard hangs, a drill starts all the same, and its reads wait. A slow checkpoint looks like a hang, so a refusal could bar a drill that would work.
+
+**A drill** started even if every copy of a shard hung, and its reads waited. It now fails, and names the copy. A slow checkpoint looks like a hang, so it first waits 10 s for any progress.
+The test is `test_no_drill_starts_where_every_copy_hangs`.
 
 **Tests.** `SickCopy.*`, `test_going_back_does_without_a_hung_standby_disk`.

@@ -20,6 +20,8 @@ constexpr Nanos kWaitForPoint = 50ms;
 constexpr int kMostWaitsForPoint = 20;
 constexpr int kMostWaitsForHolder = 400;
 constexpr Nanos kHistoryPatience = 1h;  // A silent copy closes the channel long before.
+constexpr Nanos kWaitForDisk = 250ms;
+constexpr Nanos kDiskPatience = 10s;
 constexpr int kMaxAttempts = 4;
 
 bool is_same(const wire::CutName& a, const wire::CutName& b) {
@@ -161,7 +163,7 @@ bool SiteDrill::holds_past(std::size_t line, const proto::Point& past) const {
 }
 
 // For each shard its home, unless another copy is sounder or has more. After a failure, the one
-// with the latest news.
+// with the latest news. Code EAGAIN if the best has a disk that hangs.
 Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
   std::map<std::string, std::size_t> chosen;
   std::map<std::string, std::string> objections;
@@ -190,6 +192,11 @@ Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
       return fail("site {} cannot start a drill: {}", site_, objections.at(shard));
     }
     lines.push_back(lines_.all()[chosen.at(shard)]);
+    if (!state_of(chosen.at(shard))->disk_hangs()) continue;
+    return std::unexpected(Error{
+        fmt::format("site {} cannot start a drill: only {} can give it {}, and its disk hangs",
+                    site_, lines.back()->node(), shard),
+        EAGAIN});
   }
   return lines;
 }
@@ -198,6 +205,7 @@ void SiteDrill::start(std::optional<PointName> at, Callback<Result<DrillStatus>>
   at_ = at;
   past_.reset();
   attempts_ = 0;
+  patient_until_ = env_.clock.steady() + kDiskPatience;
   on_started_ = std::move(done);
   original_.reset();
   etcd_read_.emplace(env_, [this](const wire::CutName& committed) {
@@ -222,6 +230,7 @@ void SiteDrill::start_from(const SnapshotStatus& snapshot, Callback<Result<Drill
     past_->mutable_members()->add_shards(std::to_underlying(wire::shard_id(shard)));
   }
   attempts_ = 0;
+  patient_until_ = env_.clock.steady() + kDiskPatience;
   on_started_ = std::move(done);
   inspect([this](const DrillStatus& status) { begin(status); });
 }
@@ -287,6 +296,11 @@ void SiteDrill::begin(const DrillStatus& status) {
     if (state_of(i) != nullptr && state_of(i)->has_whole()) past = state_of(i)->whole();
   }
   const auto lines = choose_copies(past ? &*past : nullptr);
+  // A slow checkpoint looks like a hang for a while.
+  if (!lines && lines.error().code == EAGAIN && env_.clock.steady() < patient_until_) {
+    wait_timer_ = env_.loop.timer([this] { inspect(std::bind_front(&SiteDrill::begin, this)); });
+    return wait_timer_->set(kWaitForDisk);
+  }
   if (!lines) return finish(std::unexpected(lines.error()));
   stop(false, [this, lines = *lines, past](const Status& stopped) {
     if (!stopped) return finish(std::unexpected(stopped.error()));

@@ -96,6 +96,7 @@ class SiteDrill {
   std::set<std::string> held_in_step_;  // The shards that were seen so since reserve().
   std::optional<Error> refusal_;
   int attempts_ = 0;
+  Nanos patient_until_{};  // With a disk that hangs.
   wire::CutName committed_in_etcd_;
   std::optional<CommittedCut> etcd_read_;
   std::unique_ptr<env::Timer> wait_timer_;

@@ -35,6 +35,16 @@ TEST_F(SickCopy, ADrillAndASnapshotAreReadFromTheOther) {
   EXPECT_OK(rig.check(drill));
 }
 
+TEST_F(SickCopy, NoDrillStartsWhileTheOnlyCopyHangs) {
+  hang_for(10s);
+  rig.machine("west-1").kill();
+  const auto refused = rig.start_drill(&point);
+  EXPECT_THAT(refused ? "" : refused.error().message, testing::HasSubstr("its disk hangs"));
+  const auto recovery = rig.env().loop.timer([&] { rig.machine("west-0").timing().disk = {}; });
+  recovery->set(3s);
+  EXPECT_OK(rig.start_drill(&point));
+}
+
 TEST_F(SickCopy, OneThatIsKnownToHangIsNotWaitedFor) {
   hang_for(10s);
   EXPECT_OK(rig.create({.name = "past", .at = CutNumber{point.cut().number()}}));
