@@ -109,3 +109,18 @@ def test_no_drill_starts_where_every_copy_hangs(lab: Lab) -> None:
         assert done.returncode == 1
     finally:
         lab.slow("west-0")
+
+
+def test_the_plan_of_a_restore_names_the_drill_that_it_ends(lab: Lab) -> None:
+    small_lab(lab, hosts=1)
+    write_and_replicate(lab, b"older")
+    lab.wipe("east-0")
+    lab.start("east-0")
+    wait_until(lambda: "disk-lost" in lab.status("east")["problem_codes"], "the loss to show")
+    edit(lab, 'size = "16MiB"', 'size = "32MiB"')
+    lab.tidemark("reload", site="east", check=False)
+    connect(wait_until(lambda: start_drill(lab), "a drill")["db000.data"]).pwrite(MAIL, 0)
+    plan = lab.tidemark("restore", site="east", yes=True).stdout
+    wait_until(lambda: "its drill ended" in lab.tidemark("drill", "status", site="west").stderr,
+               "the drill to end")
+    assert "end the drill of shard mbx000" in plan

@@ -12,6 +12,8 @@ end.
 That also spares a drill at the end of a new volume's first copy, and at an `attach`. A shard that lacks its part of a drill for no stated reason, as after a restart, is
 now a problem in `drill status`.
 
-**Left.** A size that changes at the standby still ends the drill, with a reason. A reload's plan says so. That of a restore which undoes a growth does not.
+**A size that changes** at the standby still ends the drill, with a reason. A reload's plan said so, but not that of a restore whose image lacks a growth (N80). It now does, and needs `--yes`
+if the drill was written to: `test_the_plan_of_a_restore_names_the_drill_that_it_ends`. To spare the drill, the copy would have to take new volumes without opening its store again,
+on which what a rejoin sets aside depends.
 
 **Tests.** `test_a_drill_outlasts_a_restore_at_the_source`, `LastingDrill.OutlastsTheEndOfANewVolumesFirstCopy`, `LastingDrill.ThePartThatARestartHasEndedIsAProblem`.

@@ -86,6 +86,12 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
         "is lost, and reads as zeroes.\n",
         fmt::join(shard.half_copied, ", "));
   }
+  for (const auto& [node, written] : shard.drills_at_risk) {
+    fmt::print(
+        "This may end the drill of shard {} on {}, with the {} written to it, as the standby's "
+        "image lacks a change of the volumes.\n",
+        shard.shard, node, config::format_size(written));
+  }
   if (shard.withheld.empty()) return;
   fmt::print(
       "The standby has no whole image of the database of these volumes, so they are withheld "
@@ -172,7 +178,7 @@ Json json_of(const restore::Plan& plan) {
 }
 
 bool may_go_on(const restore::Plan& plan, const RestoreOptions& options) {
-  if (options.yes || !plan.loses_writes()) return true;
+  if (options.yes || !(plan.loses_writes() || plan.may_end_a_written_drill())) return true;
   return !options.may_lose_on.empty() && std::ranges::all_of(plan.shards, [&](const auto& shard) {
     return !shard.is_lost || options.may_lose_on.contains(shard.node);
   });
