@@ -13,6 +13,7 @@ the serving ones: the target if those had finished, or else the undo. The databa
 **Rejected.** Always leaving finished volumes alone, which was built first: the simulator rightly found a rollback that exits with 0 and differs from its snapshot.
 One more round between the hosts: any last round can be cut in two. Keeping the snapshots on a finished shard until it hears that all have finished: if that word is lost, they never expire.
 
-**Left.** The undo snapshot ends on a finished shard after its 7 days.
+**The undo** still ended on a finished shard after its 7 days. Now a copy first asks the copies of the snapshot's other shards, every 10 s, and keeps it while one needs it or
+all copies of one are silent (`history/undo_expiry`). No word can be lost that way. `snapshot delete` refuses an undo during such a silence too.
 
 **Tests.** `SplitRollback.*`.

@@ -9,8 +9,9 @@ namespace {
 using testing::HasSubstr;
 
 // The power of east-2 fails before it has stored an order that east-1 obeys.
-Status die_between_hosts(Damaged& rig, const std::function<bool()>& is_on_the_way) {
-  auto errand = rig.begin_for(10min);
+Status die_between_hosts(Damaged& rig, const std::function<bool()>& is_on_the_way,
+                         const std::string& to = "good") {
+  auto errand = rig.begin_for(10min, to);
   if (!rig.cluster().world().run_until(std::cref(is_on_the_way)))
     return fail("no such order was given");
   rig.cluster().machine("east-2").power_cut();
@@ -25,9 +26,9 @@ bool is_held(Damaged& rig) {
   return rig.hosts().node("east-1")->status({}).shards(0).half_restored_volumes_size() > 0;
 }
 
-Status finish_only_s1(Damaged& rig) {
+Status finish_only_s1(Damaged& rig, const std::string& to = "good") {
   auto has_pulled = [&] { return rig.meter.progress.moved_bytes > 0 && rig.meter.running == 0; };
-  TRY(die_between_hosts(rig, has_pulled));
+  TRY(die_between_hosts(rig, has_pulled, to));
   return rig.open("s1.log") && !rig.open("s2.data") ? Status{} : fail("it is not split");
 }
 
@@ -81,6 +82,29 @@ TEST(SplitRollback, IsFinishedThoughItsTargetHasExpiredOnTheFinishedShard) {
   rig.run_for(60s);
   ASSERT_OK(rig.run("good"));
   EXPECT_TRUE(rig.read("east") == rig.good);
+}
+
+// Seven days are too long to simulate, so the rollback goes to an undo with a shorter life.
+TEST(SplitRollback, AnUndoExpiresOnlyOnceNoShardNeedsIt) {
+  const std::string undo = "rollback-brief-undo";
+  Damaged rig(4);
+  ASSERT_OK(rig.prepare());
+  rig.run_for(2s);
+  admin::Desk desk = rig.cluster().desk();
+  history::SiteSnapshots site(desk.env(), desk.config(), "west");
+  ASSERT_OK(desk.await<Result<history::SnapshotStatus>>([&](const auto& done) {
+    site.create({.name = undo, .databases = {"split"}, .keep = 30s}, done);
+  }));
+  auto find = [&] {
+    return desk.await<history::SnapshotList>([&](const auto& done) { site.list(done); }).find(undo);
+  };
+  for (const char* volume : kVolumes) ASSERT_OK(rig.write(volume, 0, 48 * kKiB));
+  ASSERT_OK(finish_only_s1(rig, undo));
+  rig.run_for(30s);
+  EXPECT_OK(find().value().check_readable(desk.config()));
+  ASSERT_OK(rig.run(undo));
+  rig.run_for(15s);
+  EXPECT_FALSE(find());
 }
 
 }  // namespace
