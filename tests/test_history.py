@@ -3,7 +3,7 @@
 import json
 
 from drills import check_drill, connect, next_point, points, start_drill, write_and_replicate
-from harness import wait_until
+from harness import Lab, wait_until
 
 GOOD, BAD = b"g" * 300_000, b"b" * 4096
 HISTORY = ["history.window=4min", "history.interval=500ms"]
@@ -23,6 +23,14 @@ def test_a_refused_promotion_leaves_the_history_going(lab):
     write_and_replicate(lab, GOOD)
     lab.promote(at=next_point(lab))
     assert lab.connect("west", "db000.data").pread(len(GOOD), 0) == GOOD
+
+
+def test_a_promotion_that_fails_before_its_vote_leaves_the_history_going(lab: Lab) -> None:
+    lab.up(set=HISTORY)
+    before = next_point(lab)
+    lab.kill("west-1")
+    assert "--without-node" in lab.promote(at=before, without_etcd=True, check=False).stderr
+    assert "adds no points" not in str(lab.status("west")["problems"])
 
 
 def test_a_drill_goes_back_to_before_a_deletion_after_a_restart(lab):

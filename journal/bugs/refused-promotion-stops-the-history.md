@@ -11,7 +11,9 @@ A later `promote --at` into that time took the point from before the refusal, 35
 
 **Tests.** `test_a_refused_promotion_leaves_the_history_going`, and one more check in `Pledge.EndsIfNoPromotionFollows`.
 
-**Not done.** A pledge is not given back when the command fails later or is interrupted: its vote may have been stored, and the next run then needs that history.
+**A command that failed after its pledge** kept it too (K40). It now gives it back, unless it has put its epoch to the vote: the next run may then have to finish that one.
+For the same reason a copy keeps a pledge that another run shares, or that it found at its start, and so does one whose command was killed.
+The tests are `Pledge.IsGivenBackUnlessAnotherRunHasOneToo` and `test_a_promotion_that_fails_before_its_vote_leaves_the_history_going`.
 
 A history that is destroyed after its pledge stops the shard, but not for good (K40): `promote --yes` rebuilds it from its second copy, and `--without-history` withholds it.
 See `src/history/tests/promoted_owner_test.cc`.

@@ -66,6 +66,8 @@ class Promotion {
 
   // The site is the source, even if the promotion has failed since some shard does not serve.
   bool has_entered() const { return has_entered_; }
+  // Its epoch may take effect, even if the promotion has failed.
+  bool has_put_to_vote() const { return has_put_to_vote_; }
   // Once it is done: the nodes of the other site that answer are fenced.
   const Answers& fenced() const { return fenced_; }
   // Once it is done: shards that the cut lacks, and whose owner is away or has stopped.
@@ -115,6 +117,7 @@ class Promotion {
   wire::Epoch shown_epoch_;
   std::map<std::string, std::string> passed_over_;  // Nodes that get no shard, with the reason.
   bool is_confirmed_ = false;
+  bool has_put_to_vote_ = false;
   bool has_entered_ = false;
   enum class Fence { kNotBegun, kBegun, kDone } fence_ = Fence::kNotBegun;
   Answers fenced_;

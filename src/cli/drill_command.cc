@@ -214,7 +214,8 @@ Status show(Session& session, SiteDrill& drill, const DrillOptions& /*options*/)
 
 }  // namespace
 
-Result<history::Reservation> reserve_point(Session& session, const std::string& at, bool is_pledge,
+Result<history::Reservation> reserve_point(Session& session, SiteDrill& drill,
+                                           const std::string& at, bool is_pledge,
                                            const std::function<Status()>& check_promotable) {
   const auto name = history::parse_point_name(at, session.env().clock.wall());
   TRY(name);
@@ -230,7 +231,6 @@ Result<history::Reservation> reserve_point(Session& session, const std::string& 
   }
   if (is_pledge) TRY(check_promotable());
   fmt::print(stderr, "Checking the history back to {}...\n", history::format_point_name(*name));
-  SiteDrill drill(session.env(), session.config(), session.site());
   const auto past = session.await<Result<history::Reservation>>(
       [&](auto done) { drill.reserve(*name, is_pledge, done); });
   TRY(past);

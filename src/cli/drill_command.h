@@ -12,7 +12,8 @@ inline constexpr const char* kAtHelp =
 // For a promotion at a past time: finds its cut, has the nodes keep it, and says what is lost. No
 // cut if the site is already the source at such a cut, and the promotion only has to be finished.
 // A pledge stops the history for a while, so `check_promotable` comes before it.
-Result<history::Reservation> reserve_point(Session& session, const std::string& at, bool is_pledge,
+Result<history::Reservation> reserve_point(Session& session, history::SiteDrill& drill,
+                                           const std::string& at, bool is_pledge,
                                            const std::function<Status()>& check_promotable);
 
 }  // namespace tidemark::cli

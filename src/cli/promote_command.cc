@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 
@@ -170,7 +171,13 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
       return fail("site {} has no node \"{}\"", invocation.site, node);
     }
   }
-  auto past = options.at ? reserve_point(session, *options.at, options.yes,
+  history::SiteDrill copies(session.env(), session.config(), session.site());
+  bool may_take_effect = false;
+  const absl::Cleanup end_needless_pledge = [&] {
+    if (!options.at || !options.yes || may_take_effect) return;
+    session.waiter()([&](const std::function<void()>& done) { copies.end_pledge(done); });
+  };
+  auto past = options.at ? reserve_point(session, copies, *options.at, options.yes,
                                          [&] { return rehearse(session, options); })
                          : history::Reservation{};
   TRY(past);
@@ -227,6 +234,7 @@ Status promote(const Invocation& invocation, const PromoteOptions& options) {
     });
   };
   auto epoch = run();
+  may_take_effect = promotion->has_put_to_vote() || promotion->has_entered();
   if (!epoch && promotion->has_entered() && options.yes) {
     const Status restored = restore_shards(session, {.without_standby = options.without_standby,
                                                      .may_lose_on = options.without_nodes});

@@ -440,6 +440,14 @@ void SiteDrill::reserve(PointName at, bool is_pledge, Callback<Result<Reservatio
   });
 }
 
+void SiteDrill::end_pledge(Callback<> done) {
+  const Lines lines = lines_where([](const proto::State&) { return true; });
+  if (lines.empty()) return done();
+  proto::Request order;
+  order.set_end_pledge(true);
+  ask_all(lines, order, kPatience, [done = std::move(done)](const Answers&) mutable { done(); });
+}
+
 // Only a copy that has the committed cut can be promoted. Code EAGAIN if one may yet catch up.
 Status SiteDrill::check_holders() {
   const proto::Point& point = reservation_.point;

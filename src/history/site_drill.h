@@ -59,6 +59,8 @@ class SiteDrill {
   // minutes, for a promotion. One copy of each shard is enough, once it is in step.
   // A promotion needs `is_pledge`; see Window::pledge().
   void reserve(PointName at, bool is_pledge, Callback<Result<Reservation>> done);
+  // After a promotion that has put nothing to the vote. A copy that is silent keeps its pledge.
+  void end_pledge(Callback<> done);
 
  private:
   const proto::State* state_of(std::size_t line) const;

@@ -64,6 +64,20 @@ TEST_F(Pledge, EndsIfNoPromotionFollows) {
   EXPECT_THAT(disk.files(), testing::Not(testing::Contains(testing::HasSubstr("pledged"))));
 }
 
+TEST_F(Pledge, IsGivenBackUnlessAnotherRunHasOneToo) {
+  for (const bool has_another : {false, true}) {
+    SiteDrill run(rig.env(), rig.config(), "west");
+    ASSERT_TRUE(!has_another || rig.reserve(point));
+    ASSERT_OK(rig.wait_for<Result<Reservation>>(
+        [&](auto done) { run.reserve(point.unix_ms() * 1ms, true, done); }));
+    run.end_pledge([] {});
+    rig.run_for(1s);
+    const std::size_t points = rig.inspect().points.size();
+    rig.run_for(3s);
+    EXPECT_EQ(rig.inspect().points.size() == points, has_another);
+  }
+}
+
 // promote-only-pledged-copies
 TEST_F(Pledge, ACopyThatMissedItDoesNotServe) {
   rig.hosts().wipe("west-0");
