@@ -1,4 +1,4 @@
-# R4m: a host that ships slower than it writes held every database back (the whole image: open)
+# R4m: a host that ships slower than it writes held every database back
 
 **Found by** the redesign's notes. Each cut that it brought counted as progress, however late.
 
@@ -28,3 +28,18 @@ These were weighed once more, by reading, and none was built:
 
 A slow shard's backlog shrinks whenever it folds by reference, so for 5 s in every 14 it was not called slow. `Stragglers.AHostThatShipsSlowerThanItWritesIsOne`
 showed it once its timing moved. The backlog must now shrink in two periods in a row to end the verdict.
+
+## The whole image (K48)
+
+**Cause.** The first row of the table above was no longer true. At a source, background threads keep to three eighths of the cores and never
+preempt, and each cut is a job of its own. So whatever fills those cores slows the shipping and not the writes, and the node does not count as starved.
+
+**Fix.** On the verdict, the sender's jobs move to a thread with the priority and the cores of requests (`ship/haste.h`). A lack of processor time then slows
+writes and shipping alike, and a mirrored host that is starved steps aside as before. It goes back once empty background jobs have been prompt for 30 s. `status` says so meanwhile.
+
+**Tests.** `Stragglers.AHostThatShipsSlowerThanItWritesHoldsNoImageBack`, which was a known bug's, and `.AHostShipsInTheBackgroundAgainOnceThatIsPrompt`.
+
+**Cost.** For at least 30 s after a verdict, one more thread for each such shard competes with requests.
+
+**Left.** By reading, a host can still outrun its shipping if it writes more than one unhindered core compresses at the lightest level, or if its disk reads a backlog slower
+than it takes writes. The only cures are to slow its writes or to ship from a neighbour's tail.

@@ -1,4 +1,4 @@
-// A worker for what usually may wait for a busy core, but not once writes are about to wait for it.
+// A worker for what usually may wait for a busy core, but not once that begins to do harm.
 // A thread cannot take back the priority that it gave up, so there are two, which never overlap.
 #pragma once
 
@@ -10,9 +10,9 @@ namespace tidemark::env {
 
 class HurriedWorker final : public Worker {
  public:
-  HurriedWorker(Loop& loop, std::string_view name)
-      : leisurely_(loop.worker(name, Priority::kLeisurely)),
-        hurried_(loop.worker(name, Priority::kBackground)) {}
+  HurriedWorker(Loop& loop, std::string_view name, Priority usual = Priority::kLeisurely,
+                Priority hurried = Priority::kBackground)
+      : usual_(loop.worker(name, usual)), hurried_(loop.worker(name, hurried)) {}
 
   void hurry(bool is_wanted) { wants_hurry_ = is_wanted; }  // For the jobs that follow.
   void run(Callback<> work, Callback<> done) override;
@@ -29,7 +29,7 @@ class HurriedWorker final : public Worker {
   bool is_hurried_ = false;
   std::size_t handed_out_ = 0;
   std::deque<Job> waiting_;  // For the other thread to finish.
-  std::unique_ptr<Worker> leisurely_;
+  std::unique_ptr<Worker> usual_;
   std::unique_ptr<Worker> hurried_;
 };
 

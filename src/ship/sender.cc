@@ -26,7 +26,7 @@ Sender::Sender(env::Env env, Outbox& outbox, refer::Finder& finder, pace::Client
                   [this] {
                     if (transmitter_) transmitter_->pump();
                   }}),
-      worker_(env.loop.worker("ship", env::Priority::kBackground)),
+      haste_(env),
       standby_(env, terms_,
                {[this] { on_dial(); },
                 [this](proto::ToSource message) { on_message(std::move(message)); },
@@ -36,6 +36,7 @@ Sender::Sender(env::Env env, Outbox& outbox, refer::Finder& finder, pace::Client
 
 void Sender::on_progress() {
   if (transmitter_) transmitter_->pump();
+  if (transmitter_ && transmitter_->is_falling_behind()) haste_.hurry();
   outbox_.make_room(transmitter_ ? std::optional(transmitter_->position()) : std::nullopt);
 }
 
@@ -102,11 +103,11 @@ void Sender::begin_shipping(proto::Progress start) {
     standby_.send(std::move(message));
   };
   const auto volumes = std::views::keys(terms_.volumes);
-  worker_->run([&finder = finder_, volumes = std::set(volumes.begin(), volumes.end()),
-                seed = start.channel()] { finder.begin_channel(volumes, seed); },
-               {});
+  haste_.worker().run([&finder = finder_, volumes = std::set(volumes.begin(), volumes.end()),
+                       seed = start.channel()] { finder.begin_channel(volumes, seed); },
+                      {});
   transmitter_ = std::make_unique<Transmitter>(
-      env_, outbox_, allowance_, *worker_, finder_, std::move(start), standby_clock_,
+      env_, outbox_, allowance_, haste_.worker(), finder_, std::move(start), standby_clock_,
       Transmitter::Events{send, [this](const Error& error) { standby_.hang_up(error); },
                           [this] { return reach(); }});
   on_ack(*last_ack_);
@@ -163,6 +164,7 @@ SenderStatus Sender::status() const {
       .is_by_reference = exact < outbox_.limit() || (delivered_ && delivered_->round() != 0),
       .compared = resume_ ? resume_->compared() : std::nullopt,
       .is_falling_behind = transmitter_ && transmitter_->is_falling_behind(),
+      .is_hurried = haste_.is_on(),
       .problem = resume_ ? "" : problem_,
       .backlog_bytes = outbox_.bytes_after(exact, owes_marked),
       .oldest_waiting_cut = delivered_ ? delivered_->next_cut() : 0,

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "pace/client.h"
+#include "ship/haste.h"
 #include "ship/outage_log.h"
 #include "ship/outbox.h"
 #include "ship/resume.h"
@@ -23,6 +24,7 @@ struct SenderStatus {
   Nanos unacknowledged_for{};
   std::optional<double> compared;
   bool is_falling_behind = false;  // Through its own machine's slowness.
+  bool is_hurried = false;         // It was, and has taken the priority of requests.
   std::string problem;
   std::string carrier;  // The node by way of which it ships, if any.
   std::uint64_t committed_cut = 0;
@@ -90,7 +92,7 @@ class Sender {
   Terms terms_;
   Events events_;
   pace::Allowance allowance_;
-  std::unique_ptr<env::Worker> worker_;
+  Haste haste_;
   PeerClock standby_clock_;
   std::unique_ptr<Resume> resume_;
   std::unique_ptr<Transmitter> transmitter_;

@@ -82,6 +82,11 @@ void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardSt
                  fmt::format("ships by way of {}, as its own node has no route to the other site",
                              shipping.carrier)});
   }
+  if (shipping.is_hurried) {
+    admin::set_problem(status, {admin::Code::kMachineSick,
+                                "ships slower than it writes at its usual priority, so shipping "
+                                "now competes with its requests for the processor"});
+  }
   if (shipping.is_falling_behind) {
     admin::set_problem(
         status, {admin::Code::kMachineSick,

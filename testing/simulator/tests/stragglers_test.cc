@@ -43,6 +43,31 @@ TEST(Stragglers, AHostThatShipsSlowerThanItWritesIsOne) {
   EXPECT_OK(cluster.catch_up());
 }
 
+TEST(Stragglers, AHostThatShipsSlowerThanItWritesHoldsNoImageBack) {
+  Cluster cluster(1, {.journal_bytes = 32 * kMiB, .mirrors = config::Mirrors::kOn});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.machine("east-2").timing().background_job = {400ms, 400ms};
+  for (int write = 0; write < 100; ++write) {
+    cluster.traffic().client("east", "s2").write({1, 0, 256 * kKiB}, false);
+    cluster.run_for(400ms);
+  }
+  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
+}
+
+TEST(Stragglers, AHostShipsInTheBackgroundAgainOnceThatIsPrompt) {
+  Cluster cluster(1, {.journal_bytes = 32 * kMiB, .cut_period = 250ms});
+  ASSERT_OK(cluster.start(kLight));
+  fake::Timing& timing = cluster.machine("east-2").timing();
+  timing.background_job = {600ms, 600ms};
+  cluster.run_for(55s);
+  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h), 1s);
+  EXPECT_THAT(cluster.fresh_status("east").problems, Contains(HasSubstr("its usual priority")));
+  timing = {};
+  cluster.traffic().stop();
+  cluster.run_for(33s);
+  EXPECT_THAT(cluster.fresh_status("east").problems, testing::IsEmpty());
+}
+
 TEST(Stragglers, AHostThatWritesMoreThanTheLinkCarriesIsNone) {
   Cluster cluster(1, with_data_bytes({}, 8 * kMiB));
   ASSERT_OK(cluster.start(kLight));
