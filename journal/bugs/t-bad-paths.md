@@ -31,3 +31,16 @@ after the undoing, at a load average of up to 170.
 
 **Later.** `BadPaths.ALeaderThatLosesItsPeersButNotEtcd` reached a lag of 25 s once other changes had moved its timing. While a host is far away, a patient cut
 now comes after 7 s, not 15, so that host holds its replies twice as often.
+
+## A thin route (K46)
+
+**Fix.** As the undone attempt taught, the other ways are measured first (`ship/thin_route.h`, `ship/race.h`). The probe is a detour's knock with more bytes, so it
+displaces no stream, and a standby of 0.2.0 answers it. The sign that starts a race is a queue, and not only a backlog: the pacer keeps a full link's queue short, so bursts and
+drains on a wide link start none. The source's `status` names both ends of the route.
+
+**Tests.** `ThinRoute.*`, of which three were known bugs' and one has a link that is slow for everybody, and `ThinRouteOf.IsNamedUntilItIsMended`.
+
+**Cost.** On a link so slow that batches queue for over 100 ms, a race takes about 2 s of the shard's share, or 256 KiB, at most every 8 s and in the end every 64 s.
+Probes are not counted against a bandwidth cap.
+
+**Left.** By reading, a route is not suspected while the shard only compares digests, or while no other shard writes, so that the pacer fits the whole window to it.

@@ -2,6 +2,7 @@
 
 #include "base/rules.h"
 #include "ship/detour.pb.h"
+#include "ship/race.h"
 #include "wire/pack.h"
 
 namespace tidemark::ship {
@@ -50,15 +51,8 @@ std::unique_ptr<env::Channel> Detour::connect(const std::string& node, const std
 // The answer is a challenge. With no carrier, it calls directly.
 std::unique_ptr<env::Channel> Detour::knock(const std::string& carrier, env::ChannelOptions options,
                                             env::ChannelEvents events) {
-  auto channel = carrier.empty()
-                     ? NetworkLayer::connect(node_, carried(service_), options, std::move(events))
-                     : NetworkLayer::connect(carrier, kCarryService, options, std::move(events));
-  proto::Route route;
-  route.set_node(node_);
-  route.set_service(service_);
-  if (!carrier.empty()) channel->send(wire::pack(route));
-  channel->send({.body = Bytes(kKnockBytes, '\0')});
-  return channel;
+  return ship::knock(env_.network, {node_, carrier}, service_, kKnockBytes, options,
+                     std::move(events));
 }
 
 std::unique_ptr<env::Channel> Detour::connect_carried(env::ChannelEvents events) {
@@ -83,6 +77,27 @@ void Detour::start_afresh() {
   probes_.clear();
   timer_->cancel();
   next_probe_ = {};
+}
+
+void Detour::keep_to(const std::string& carrier) {
+  start_afresh();
+  carrier_ = carrier;
+  closes_ = 0;
+}
+
+void Detour::let_go() {
+  if (!carrier_.empty()) timer_->set(0ns);
+}
+
+std::vector<std::string> Detour::draw_carriers() {
+  std::vector<std::string> others = carriers_;
+  std::erase(others, carrier_);
+  std::erase(others, node_);
+  if (others.empty()) return {};
+  std::vector drawn{others[draws_ % others.size()]};
+  if (others.size() > 2) drawn.push_back(others[(draws_ + others.size() / 2) % others.size()]);
+  ++draws_;
+  return drawn;
 }
 
 void Detour::on_close() {

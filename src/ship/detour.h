@@ -30,6 +30,12 @@ class Detour final : public NetworkLayer {
 
   void start_afresh();  // Forgets its carrier, for a caller that turns to another node.
 
+  // For later channels. It tries no direct way until let_go(), or until that carrier fails.
+  void keep_to(const std::string& carrier);
+  void let_go();
+  // One or two from all over the site, and others the next time.
+  std::vector<std::string> draw_carriers();
+
   void set_carriers(std::vector<std::string> nodes) { carriers_ = std::move(nodes); }
   // One channel at a time, which must not outlive this.
   std::unique_ptr<env::Channel> connect(const std::string& node, const std::string& service,
@@ -54,7 +60,8 @@ class Detour final : public NetworkLayer {
   Need need_;
   std::vector<std::string> carriers_;
   std::size_t rounds_ = 0;  // Of probes through carriers, since a direct channel was answered.
-  std::string carrier_;     // For new channels.
+  std::size_t draws_ = 0;
+  std::string carrier_;  // For new channels.
   // These four are of the last channel.
   std::string node_;
   std::string service_;

@@ -37,6 +37,9 @@ Sender::Sender(env::Env env, Outbox& outbox, refer::Finder& finder, pace::Client
 void Sender::on_progress() {
   if (transmitter_) transmitter_->pump();
   if (transmitter_ && transmitter_->is_falling_behind()) haste_.hurry();
+  if (transmitter_ && !transmitter_->is_standby_full()) {
+    standby_.thin_route().look(transmitter_->is_behind(), transmitter_->lacks_a_receipt());
+  }
   outbox_.make_room(transmitter_ ? std::optional(transmitter_->position()) : std::nullopt);
 }
 
@@ -109,7 +112,8 @@ void Sender::begin_shipping(proto::Progress start) {
   transmitter_ = std::make_unique<Transmitter>(
       env_, outbox_, allowance_, haste_.worker(), finder_, std::move(start), standby_clock_,
       Transmitter::Events{send, [this](const Error& error) { standby_.hang_up(error); },
-                          [this] { return reach(); }});
+                          [this] { return reach(); },
+                          std::bind_front(&ThinRoute::note_receipt, &standby_.thin_route())});
   on_ack(*last_ack_);
 }
 
@@ -146,6 +150,7 @@ void Sender::end_session(const Error& error) {
   }
   resume_.reset();
   transmitter_.reset();
+  standby_.thin_route().on_stream_end();
   allowance_.on_demand_gone();
 }
 
@@ -186,6 +191,7 @@ void SenderStatus::note(const proto::Ack& ack, const StandbyLine& line, const en
   is_outsider = ack.is_outsider();
   standby_members = line.members();
   carrier = line.carrier();
+  thin_way = line.thin_route().shunned();
   if (ack.has_whole()) {
     const proto::DatedCut& cut = ack.committed().cut();
     newest = {ack.whole(), cut.name().number(), age_of(clock, cut.at_source())};

@@ -27,6 +27,7 @@ struct SenderStatus {
   bool is_hurried = false;         // It was, and has taken the priority of requests.
   std::string problem;
   std::string carrier;  // The node by way of which it ships, if any.
+  std::optional<Way> thin_way;
   std::uint64_t committed_cut = 0;
   std::uint64_t committed_lsn = 0;
   std::optional<Nanos> lag;

@@ -40,10 +40,14 @@ StandbyLine::StandbyLine(env::Env env, Terms terms, Events events)
                  note_unusable();
                  if (nodes_.size() > 1) try_next_copy(kOtherCopyDelay);
                }}),
-      lookout_(env, terms_, [this] {
-        events_.on_close({"the other copy is current, and this one is not"});
-        try_next_copy(0ns);
-      }) {}
+      lookout_(env, terms_,
+               [this] {
+                 events_.on_close({"the other copy is current, and this one is not"});
+                 try_next_copy(0ns);
+               }),
+      thin_route_(env, service_of(terms_.shard),
+                  {[this] { return Way{node(), carrier()}; }, [this] { return other_ways(); },
+                   [this](const Way& way) { take(way); }, [this] { detour_->let_go(); }}) {}
 
 StandbyLine::~StandbyLine() = default;
 
@@ -113,6 +117,20 @@ void StandbyLine::try_next_copy(Nanos delay) {
   std::ranges::rotate(nodes_, nodes_.begin() + 1);
   dialer_.aim_at(nodes_.front());
   dialer_.redial(delay);
+}
+
+std::vector<Way> StandbyLine::other_ways() {
+  std::vector<Way> ways;
+  if (!carrier().empty()) ways.push_back({node(), ""});
+  if (nodes_.size() > 1) ways.push_back({nodes_.back(), carrier()});
+  for (std::string& other : detour_->draw_carriers()) ways.push_back({node(), std::move(other)});
+  return ways;
+}
+
+void StandbyLine::take(const Way& way) {
+  events_.on_close({"its route is thin, and it is taking another"});
+  if (way.carrier != carrier()) detour_->keep_to(way.carrier);
+  way.node == node() ? dialer_.redial(0ns) : try_next_copy(0ns);
 }
 
 void StandbyLine::hang_up(const Error& reason) {

@@ -1,6 +1,7 @@
 // The source's channel to a shard's standby: finds the copy that takes the stream, and greets it.
 // It takes a sound one that holds the committed cut at once, and else the better of the two. It
-// leaves a copy that is not in step as soon as the other is current and further on.
+// leaves a copy that is not in step as soon as the other is current and further on, and a way
+// that is thin as soon as another is known not to be.
 #pragma once
 
 #include <set>
@@ -10,6 +11,7 @@
 #include "env/dialer.h"
 #include "ship/lookout.h"
 #include "ship/protocol.h"
+#include "ship/thin_route.h"
 
 namespace tidemark::ship {
 
@@ -32,6 +34,8 @@ class StandbyLine {
   // Nodes of this site by way of which it may call, if it has no route itself.
   void set_carriers(std::vector<std::string> nodes);
   std::string carrier() const;  // Empty while the channel is direct.
+  ThinRoute& thin_route() { return thin_route_; }
+  const ThinRoute& thin_route() const { return thin_route_; }
   void send(env::Message message) { dialer_.send(std::move(message)); }
   void hang_up(const Error& reason);
   const std::string& node() const { return dialer_.node(); }
@@ -52,6 +56,8 @@ class StandbyLine {
   void note_unusable();
   void note_image(const proto::ToSource& message);
   void try_next_copy(Nanos delay);
+  std::vector<Way> other_ways();
+  void take(const Way& way);
 
   Terms terms_;
   Events events_;
@@ -69,6 +75,7 @@ class StandbyLine {
   std::unique_ptr<Detour> detour_;
   env::Dialer dialer_;
   Lookout lookout_;
+  ThinRoute thin_route_;
 };
 
 }  // namespace tidemark::ship

@@ -176,6 +176,7 @@ void Transmitter::note_received(std::uint64_t batches) {
     const Nanos round_trip = env_.clock.steady() - batch.sent_at;
     least_round_trip_ = std::min(round_trip, least_round_trip_.value_or(round_trip));
     allowance_.on_delivered(batch.bytes, round_trip);
+    events_.on_receipt(batch.bytes, round_trip);
   }
 }
 

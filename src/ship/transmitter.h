@@ -29,6 +29,7 @@ class Transmitter {
     Callback<env::Message, std::uint64_t> send;
     Callback<Error> on_error;  // May destroy this object.
     std::move_only_function<refer::Reach()> reach;
+    Callback<std::uint64_t, Nanos> on_receipt;  // A batch's size and round trip.
   };
 
   // `worker` reads, searches and compresses. `finder` must have begun this channel there.
@@ -43,6 +44,7 @@ class Transmitter {
 
   Lsn position() const { return feed_.position(); }
   bool awaits_disk() const { return feed_.awaits_disk(); }
+  bool is_behind() const { return feed_.is_behind(); }
   bool is_standby_full() const { return is_standby_full_; }
   bool is_falling_behind() const { return slowness_.is_falling_behind(env_.clock.boot()); }
   // It has lately had nothing to do but wait for room on the link, or got a receipt late.

@@ -76,7 +76,15 @@ void describe_handover(const mirror::Prospect& prospect, admin::proto::LocalCopy
 }  // namespace
 
 void describe_shipping(const ship::SenderStatus& shipping, admin::proto::ShardStatus& status) {
-  if (!shipping.carrier.empty()) {
+  if (const auto& thin = shipping.thin_way) {
+    admin::set_problem(
+        status,
+        {admin::Code::kDetour,
+         fmt::format(
+             "{}the route from {} to {} is thin",
+             shipping.carrier.empty() ? "" : "ships by way of " + shipping.carrier + ", as ",
+             thin->carrier.empty() ? "its own node" : thin->carrier, thin->node)});
+  } else if (!shipping.carrier.empty()) {
     admin::set_problem(
         status, {admin::Code::kDetour,
                  fmt::format("ships by way of {}, as its own node has no route to the other site",

@@ -1,0 +1,87 @@
+#include "ship/thin_route.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+
+namespace tidemark::ship {
+namespace {
+
+constexpr Nanos kSpell = 2s;
+constexpr Nanos kLeastQueue = 100ms;
+// Races take from a link that is slow for everybody.
+constexpr Nanos kFirstRest = 8s;
+constexpr Nanos kLongestRest = 64s;
+constexpr std::uint64_t kHeatsInSpell = 3;  // A heat has that part of what a spell has delivered.
+constexpr std::uint64_t kLeastHeatBytes = 64 * kKiB;
+constexpr std::uint64_t kMostHeatBytes = 8 * kMiB;
+constexpr Nanos kReturnInterval = 20s;
+constexpr std::uint64_t kReturnFactor = 4;  // The stream no longer shares that way.
+
+}  // namespace
+
+ThinRoute::ThinRoute(env::Env env, std::string service, Events events)
+    : env_(env),
+      service_(std::move(service)),
+      events_(std::move(events)),
+      return_timer_(env.loop.timer([this] { race_the_shunned(); })) {}
+
+void ThinRoute::note_receipt(std::uint64_t bytes, Nanos round_trip) {
+  least_round_trip_ = std::min(least_round_trip_, round_trip);
+  if (!spell_) return;
+  spell_->bytes += bytes;
+  if (round_trip - least_round_trip_ > std::max(least_round_trip_ / 2, kLeastQueue)) {
+    spell_->queued_bytes += bytes;
+  }
+}
+
+void ThinRoute::look(bool is_behind, bool lacks_a_receipt) {
+  if (!is_behind && !lacks_a_receipt) return spell_.reset();
+  const Nanos now = env_.clock.steady();
+  if (!spell_) spell_ = Spell{now};
+  if (now - spell_->began_at < kSpell) return;
+  const Spell spell = *std::exchange(spell_, Spell{now});
+  if (!lacks_a_receipt && spell.queued_bytes <= spell.bytes / 2) return;
+  if (std::exchange(queued_at_, now) < now - kFirstRest) rest_ = {};
+  if (race_ || raced_at_ > now - rest_ || !rule_holds("leave-a-thin-route")) return;
+  race(std::clamp(spell.bytes / kHeatsInSpell, kLeastHeatBytes, kMostHeatBytes));
+}
+
+void ThinRoute::on_stream_end() {
+  spell_.reset();
+  race_.reset();
+}
+
+void ThinRoute::race(std::uint64_t bytes) {
+  Race::Field field{service_, events_.present(), events_.rivals(), bytes};
+  if (field.rivals.empty()) return;
+  auto on_end = [this, bytes, suspect = field.suspect](std::optional<Way> winner) {
+    race_.reset();
+    raced_at_ = env_.clock.steady();
+    rest_ = std::clamp(2 * rest_, kFirstRest, kLongestRest);
+    if (!winner) return;
+    shunned_ = suspect;
+    shunned_at_bytes_ = bytes;
+    return_race_.reset();
+    return_timer_->set(kReturnInterval);
+    events_.take(std::move(*winner));
+  };
+  race_.emplace(env_, std::move(field), on_end);
+}
+
+void ThinRoute::race_the_shunned() {
+  const Way present = events_.present();
+  auto on_end = [this](const std::optional<Way>& winner) {
+    return_race_.reset();
+    if (winner) return return_timer_->set(kReturnInterval);
+    shunned_.reset();
+    events_.on_mended();
+  };
+  return_race_.emplace(env_,
+                       Race::Field{service_, *shunned_,
+                                   present == shunned_ ? events_.rivals() : std::vector{present},
+                                   kReturnFactor * shunned_at_bytes_},
+                       on_end);
+}
+
+}  // namespace tidemark::ship
