@@ -44,3 +44,16 @@ drains on a wide link start none. The source's `status` names both ends of the r
 Probes are not counted against a bandwidth cap.
 
 **Left.** By reading, a route is not suspected while the shard only compares digests, or while no other shard writes, so that the pacer fits the whole window to it.
+
+## A host that is over 250 ms from its leader (K47)
+
+**Cause.** Holds were capped at 0.5 s. And with one probe in flight, the exchanges before and after a cut span three to five round trips, which must fit in the 1.5 s of the clock assumption.
+
+**Not chosen.** A longer span of evidence. It would assume more of the clocks, and so trade order for progress.
+
+**Fix.** A far node keeps several probes in flight, and vouches by cause and effect: an answer from before the cut's time to a probe from after its mark, and one from
+after that time before any outside reply. Its own clock only chooses when to mark.
+
+**Tests.** `FarNode.*` from 140 ms to 1.9 s, `FarCut.*`, `BadPaths.*Adds*`, and `test_a_host_that_is_very_far_from_its_leader_is_part_of_a_cut`, which was a known bug's.
+
+**Cost.** Such a host holds its replies for about 1.4 round trips after each 7 s without a cut, and the newest image stands for five round trips or more meanwhile. Beyond 2 s, channels close as silent.

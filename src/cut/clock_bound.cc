@@ -49,6 +49,12 @@ void ClockBound::add(const Exchange& exchange) {
 
 std::optional<Window> ClockBound::window(Nanos leader_time, Nanos now, Nanos longest_hold,
                                          bool patient) const {
+  if (is_far()) {
+    const Exchange best = std::ranges::min(exchanges_, {}, &Exchange::round_trip);
+    const Nanos room = best.round_trip() / 4;
+    const Nanos closes = best.surely_after(leader_time) + 2 * room;
+    return Window{best.surely_before(leader_time) - room, closes, closes, Nanos::max(), true};
+  }
   // The two directions queue independently, so each edge is ranked on its own.
   std::vector<Nanos> opens;
   std::vector<Nanos> closes;
@@ -82,10 +88,16 @@ std::optional<Window> ClockBound::window(Nanos leader_time, Nanos now, Nanos lon
 
 std::optional<Nanos> ClockBound::width(Nanos now) const {
   if (exchanges_.empty()) return std::nullopt;
+  if (is_far()) return least_round_trip();
   const Exchange& newest = exchanges_.back();
   const auto present =
       window(newest.leader + (now - newest.received), now, kOldestExchange, /*patient=*/false);
   return present ? std::optional(present->width()) : std::nullopt;
+}
+
+bool ClockBound::is_far() const {
+  auto is_long = [](const Exchange& exchange) { return exchange.round_trip() > kFarRoundTrip; };
+  return exchanges_.size() >= kFewestExchanges && std::ranges::all_of(exchanges_, is_long);
 }
 
 std::optional<Nanos> ClockBound::newest_reading() const {

@@ -29,6 +29,7 @@ struct Window {
   Nanos passed{};  // By the best exchange. What follows is room for the check.
   Nanos closes{};
   Nanos expires{};  // A later exchange than this says nothing against a second clock fault.
+  bool is_far = false;
   Nanos width() const { return closes - opens; }
 };
 
@@ -43,6 +44,7 @@ class ClockBound {
   std::optional<Window> window(Nanos leader_time, Nanos now, Nanos longest_hold,
                                bool patient) const;
   std::optional<Nanos> width(Nanos now) const;
+  bool is_far() const;  // See kFarRoundTrip. Its windows then have room for a probe at each edge.
   Nanos least_round_trip() const;               // There is an exchange.
   std::optional<Nanos> newest_reading() const;  // Of the leader's clock.
 

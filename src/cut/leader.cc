@@ -16,7 +16,6 @@ constexpr Nanos kLateMemory = 2s;
 constexpr Nanos kTimeToCall = 300ms;  // For running nodes to find a new leader.
 // After a patient cut, so that the standby has it of every shard before a later one of most.
 constexpr Nanos kGatheringTail = 200ms;
-constexpr int kRoundTripsToVouch = 5;   // With a few checks that fail.
 constexpr Nanos kRivalSilence = 400ms;  // Longer than a member leaves between probes.
 constexpr Nanos kFurthestAhead = 2s;    // A member's verdict on a later cut is ignored.
 constexpr std::uint64_t kMostQueuedBytes = 64 * kKiB;  // Past it, the member is dropped.
@@ -264,7 +263,7 @@ std::vector<std::uint32_t> Leader::unready_shards() const {
 
 Nanos Leader::deadline_of(Nanos cut_time) const {
   return cut_time + vouch_timeout(options_.site_nodes.size()) +
-         (is_gathered(cut_time) ? kRoundTripsToVouch * schedule_.far_bound() : 0ns);
+         (is_gathered(cut_time) ? schedule_.time_for_the_farthest() : 0ns);
 }
 
 void Leader::time_out_cuts(Nanos now) {
@@ -309,7 +308,7 @@ void Leader::advance() {
     }
   } else if (const auto grid = schedule_.revise(now)) {
     *news.mutable_grid() = to_wire(*grid);
-    const Nanos tail = kGatheringTail + kRoundTripsToVouch * schedule_.far_bound();
+    const Nanos tail = kGatheringTail + schedule_.time_for_the_farthest();
     if (grid->patient) gathering_ = {grid->from, *grid->patient + tail};
     const Nanos since = schedule_.last_complete();
     if (grid->patient && std::exchange(warned_since_, since) != since) {

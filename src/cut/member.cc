@@ -9,6 +9,7 @@ constexpr int kExchangesBeforeClaim = 4;
 constexpr Nanos kLongestProbeGap = 300ms;  // Above the idle period, whose checks then suffice.
 constexpr Nanos kShortestProbeGap = 10ms;
 constexpr int kProbeGapInSpreads = 48;  // More probes would queue at the leader, and widen bounds.
+constexpr int kFarProbesPerRoundTrip = 8;  // Two in the room at a window's opening.
 constexpr Nanos kDelayAfterRefusal = 1s;
 constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
 
@@ -44,7 +45,7 @@ void Member::greet() {
 
 void Member::reset() {
   term_.reset();
-  probed_at_.reset();
+  probes_.clear();
   first_exchanges_ = 0;
   leader_is_idle_ = false;
   probe_timer_->cancel();
@@ -65,7 +66,7 @@ void Member::on_message(const env::Message& message) {
   const auto news = parse_to_member(message.head);
   if (!news) return give_up(news.error().message);
   if (!news->refusal().empty()) return give_up(news->refusal());
-  if (news->has_term() == term_.has_value() || (news->has_echo() && !probed_at_)) {
+  if (news->has_term() == term_.has_value() || (news->has_echo() && probes_.empty())) {
     return give_up("the leader sent a message out of turn");
   }
   if (!term_) {
@@ -75,8 +76,9 @@ void Member::on_message(const env::Message& message) {
   }
   if (news->has_echo()) {
     const wire::Echo& echo = news->echo();
-    on_echo({*std::exchange(probed_at_, std::nullopt), Nanos{echo.time()}, received,
-             Nanos{echo.turnaround()}},
+    const auto [sent, marked] = probes_.front();
+    probes_.pop_front();
+    on_echo({sent, Nanos{echo.time()}, received, Nanos{echo.turnaround()}}, marked,
             Nanos{echo.check_gap()});
   }
   // A gate's event may change the leader.
@@ -90,14 +92,15 @@ void Member::on_message(const env::Message& message) {
   if (!std::exchange(leader_is_idle_, news->idle())) wake_leader_on_write();
 }
 
-void Member::on_echo(const Exchange& exchange, Nanos check_gap) {
-  timeline_.add_exchange(exchange, marked_when_probed_);
+void Member::on_echo(const Exchange& exchange, Ticket marked, Nanos check_gap) {
+  timeline_.add_exchange(exchange, marked);
   if (!term_) return;
   if (first_exchanges_ < kExchangesBeforeClaim) {
     ++first_exchanges_;
     claim();
   }
   if (first_exchanges_ < kExchangesBeforeClaim) return probe();
+  if (timeline_.bound().is_far()) return probe_timer_->is_set() ? void() : probe();
   if (!timeline_.needs_check()) return probe_timer_->set(probe_gap());
   // The time that this exchange spent in queues is added, so a slower leader gets fewer.
   const Nanos round_trip = exchange.received - exchange.sent;
@@ -116,13 +119,18 @@ Nanos Member::probe_gap() const {
 }
 
 void Member::probe() {
-  if (probed_at_) return;  // Its echo decides whether another is needed.
-  probe_timer_->cancel();
+  const ClockBound& bound = timeline_.bound();
+  const bool is_far = bound.is_far();
+  // The next echo decides whether another is needed.
+  if (std::ssize(probes_) >= (is_far ? 4 * kFarProbesPerRoundTrip : 1)) return;
+  is_far ? probe_timer_->set(bound.least_round_trip() / kFarProbesPerRoundTrip)
+         : probe_timer_->cancel();
   wire::ToLeader message;
-  const Nanos width = timeline_.bound().width(env_.clock.steady()).value_or(0ns);
-  message.mutable_probe()->set_bound_width(std::max(width, 0ns).count());
-  marked_when_probed_ = timeline_.begin_exchange();
-  probed_at_ = env_.clock.steady();
+  const Nanos width = bound.width(env_.clock.steady()).value_or(0ns);
+  message.mutable_probe()->set_bound_width(
+      std::clamp(width, 0ns, is_far ? Nanos::max() : kWidestNearBound).count());
+  const Ticket marked = timeline_.begin_exchange();
+  probes_.push_back({env_.clock.steady(), marked});
   send(message);
 }
 

@@ -2,6 +2,7 @@
 // and carries the grid, verdicts and outcomes to and from the timeline. Loop thread only.
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <optional>
 #include <string>
@@ -26,11 +27,16 @@ class Member {
   void fill(Stats& stats) const { timeline_.fill(stats); }
 
  private:
+  struct Probe {
+    Nanos sent{};
+    Ticket marked{};
+  };
+
   void greet();
   void reset();
   void give_up(const std::string& reason);
   void on_message(const env::Message& message);
-  void on_echo(const Exchange& exchange, Nanos check_gap);
+  void on_echo(const Exchange& exchange, Ticket marked, Nanos check_gap);
   void probe();
   Nanos probe_gap() const;
   void claim();
@@ -50,8 +56,7 @@ class Member {
 
   // Of the present channel.
   std::optional<Term> term_;
-  std::optional<Nanos> probed_at_;  // One probe is in flight at most.
-  Ticket marked_when_probed_{};
+  std::deque<Probe> probes_;  // In flight. Only a far node has more than one.
   int first_exchanges_ = 0;
   bool leader_is_idle_ = false;
 };

@@ -3,8 +3,18 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "cut/protocol.h"
 
 namespace tidemark::cut {
+
+bool OpenCut::takes_checks() const {
+  return !spoiled && (state == State::kChecking || (state == State::kMarked && window.is_far));
+}
+
+Nanos OpenCut::given_up_at() const {
+  const bool may_wait_for_a_far_node = window.is_far || (patient && state == State::kVouched);
+  return marked_at + kLongestEvidence + (may_wait_for_a_far_node ? 2 * kWidestBound : 0ns);
+}
 
 void OpenCut::note_outside_reply(Nanos now) {
   if (!guards_replies()) return;
@@ -20,6 +30,13 @@ bool OpenCut::check(const Exchange& exchange) {
   }
   const Nanos opens = exchange.surely_before(id.time);
   const Nanos closes = exchange.surely_after(id.time);
+  if (window.is_far) {
+    if (exchange.leader < id.time) checked_opens = std::max(checked_opens, opens);
+    if (exchange.leader <= id.time) return false;
+    const bool is_in_order = checked_opens != Nanos::min() && !first_outside_reply;
+    spoiled = !is_in_order;
+    return replies_confirmed = is_in_order;
+  }
   checked_opens = std::max(checked_opens, opens);
   // A reply that is still to come follows this exchange, which needs no local clock to show.
   replies_confirmed |=

@@ -3,6 +3,9 @@
 // The window comes from exchanges that preceded the cut's time. The node vouches once
 // later exchanges agree that its last inside request preceded the cut's time and that its first
 // outside reply followed it. One clock fault can falsify the earlier or the later ones, not both.
+//
+// A far node's check uses no clock of its own. A probe that left after the mark was answered before
+// the cut's time, and no outside reply went before an answer from after that time had come.
 #pragma once
 
 #include <cstdint>
@@ -37,6 +40,8 @@ struct OpenCut {
 
   // True while an outside reply must wait for the window to close.
   bool guards_replies() const { return !spoiled && !replies_confirmed && !first_outside_reply; }
+  bool takes_checks() const;
+  Nanos given_up_at() const;  // Once it is marked.
   Nanos check_time() const { return window.closes + check_delay; }
   void note_outside_reply(Nanos now);
   // Takes an exchange that began after the mark. True once the node may vouch.

@@ -17,7 +17,12 @@ inline constexpr std::uint32_t kVersion = 3;
 inline constexpr Nanos kWideBound = 1ms;  // Holds within it do not lengthen the period.
 // A patient cut may hold for this long. A node with a wider bound may hold for twice that bound.
 inline constexpr Nanos kPatientHold = 20ms;
-inline constexpr Nanos kWidestBound = 250ms;  // That is waited for.
+// A node whose every round trip takes longer is *far*. Its exchanges around a cut would not fit
+// into kLongestEvidence, so it vouches by the order of its messages instead.
+inline constexpr Nanos kFarRoundTrip = 150ms;
+// The widest bounds that are waited for: of any other node, and of a far one.
+inline constexpr Nanos kWidestNearBound = 250ms;
+inline constexpr Nanos kWidestBound = 2s;
 
 // Nodes spread their probes over at least this long, so that they do not queue at the leader.
 constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std::int64_t>(nodes); }

@@ -18,6 +18,8 @@ constexpr Nanos kPatientAfter = 15s;
 // A far host is part of no other cut, and the standby may miss one. That must not cost 30 s.
 constexpr Nanos kPatientAfterIfFar = 7s;
 constexpr Nanos kPatientRetry = 1s;
+constexpr int kRoundTripsToVouch = 5;     // With a few checks that fail.
+constexpr int kFarRoundTripsToVouch = 3;  // And to ship.
 
 constexpr double kFade = 0.9;
 
@@ -63,6 +65,11 @@ Nanos Schedule::check_round(std::size_t members) const {
          static_cast<std::int64_t>(std::min(members, nodes_));
 }
 
+Nanos Schedule::time_for_the_farthest() const {
+  return std::max(kRoundTripsToVouch * std::min(far_bound_, kWidestNearBound),
+                  kFarRoundTripsToVouch * far_bound_);
+}
+
 Nanos Schedule::rounded_up(Nanos stride) const {
   const Nanos step = configured_period_ / kStepsPerPeriod;
   return (stride + step - 1ns) / step * step;
@@ -106,8 +113,10 @@ const Grid& Schedule::restart(Nanos now, bool has_cuts) {
 std::optional<Grid> Schedule::revise(Nanos now) {
   if (!grid_.has_cuts()) return std::nullopt;
   const Nanos patient_after = far_bound_ > 0ns ? kPatientAfterIfFar : kPatientAfter;
+  // The next must not void a far node's vouch, nor leave the others without cuts of their own.
+  const Nanos length = far_bound_ > kFarRoundTrip ? 2 * far_bound_ + time_for_the_farthest() : 0ns;
   const bool is_patient = now - std::min(last_complete_, gap_since_) >= patient_after &&
-                          now - last_patient_ >= kPatientRetry;
+                          now - last_patient_ >= length + kPatientRetry;
   const bool is_spread_stale =
       abs(check_round(nodes_) - grid_.check_spread) > grid_.check_spread / 4;
   if (period() == grid_.stride && !is_patient && !is_spread_stale) return std::nullopt;

@@ -29,8 +29,8 @@ class Schedule {
   Nanos period() const {
     return idle_ ? idle_stride() : std::max(shortest_stride(), stride_for_holds_);
   }
-  // The widest bound, if it is too wide for the usual patience. Else zero.
-  Nanos far_bound() const { return far_bound_; }
+  // How much longer a patient cut waits for the node with the widest bound. Usually zero.
+  Nanos time_for_the_farthest() const;
   // A node that has just come into reach has been part of no cut since then.
   void note_gap_since(Nanos time) { gap_since_ = std::min(gap_since_, time); }
   Nanos last_complete() const { return last_complete_; }
@@ -60,7 +60,7 @@ class Schedule {
   Recent recent_;
   Nanos stride_for_holds_{};
   Nanos widest_bound_{};
-  Nanos far_bound_{};
+  Nanos far_bound_{};  // The widest, if it is too wide for the usual patience.
   Nanos median_bound_{};
   Nanos last_write_;
   Nanos last_complete_;

@@ -20,7 +20,7 @@ constexpr int kMostChecks = 24;  // The next cut is a better bet than more.
 // When the timer has work for this cut. A request marks it sooner if it must.
 Nanos next_step(const OpenCut& cut) {
   if (cut.spoiled) return Nanos::min();
-  return cut.state <= State::kMarked ? cut.check_time() : cut.marked_at + kLongestEvidence;
+  return cut.state <= State::kMarked ? cut.check_time() : cut.given_up_at();
 }
 
 bool is_complete(const OpenCut& cut) {
@@ -202,7 +202,7 @@ void Timeline::add_exchange(const Exchange& exchange, Ticket marked) {
   bound_.add(exchange);
   redraw_window();
   for (OpenCut& cut : cuts_) {
-    if (cut.ticket > marked || cut.spoiled || cut.state != State::kChecking) continue;
+    if (cut.ticket > marked || !cut.takes_checks()) continue;
     if (cut.check(exchange)) {
       cut.state = State::kVouched;
       verdicts_.vouched.push_back(cut.id.time);
@@ -289,7 +289,7 @@ void Timeline::advance() {
   const Nanos now = mark_due();
   bool check_due = false;
   for (OpenCut& cut : cuts_) {
-    if (cut.state != State::kAhead && now >= cut.marked_at + kLongestEvidence) cut.spoiled = true;
+    if (cut.state != State::kAhead && now >= cut.given_up_at()) cut.spoiled = true;
     if (cut.spoiled) {
       if (cut.state != State::kVouched) verdicts_.declined.push_back(cut.id.time);
     } else if (cut.state == State::kMarked && now >= cut.check_time()) {

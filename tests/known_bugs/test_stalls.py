@@ -72,15 +72,3 @@ def test_a_host_that_loses_large_packets_holds_no_image_back(lab: Lab) -> None:
         with promise():
             assert (status["lag_seconds"] or 0) <= 30, status
         time.sleep(0.5)
-
-
-@may_show("K47: a busy host that is over 250 ms from its leader holds the whole image back.")
-def test_a_host_that_is_very_far_from_its_leader_is_part_of_a_cut(lab: Lab) -> None:
-    lab.up(hosts=3, volume_size="64MiB")
-    far = "east-1" if lab.status("east")["leader"] == "east-0" else "east-0"
-    lab.start_load(rate="2MB/s", duration="100s")
-    lab.slow(far, network="600ms")
-    time.sleep(40)
-    lag = lab.status("west")["lag_seconds"]
-    with promise():
-        assert lag is not None and lag <= 30

@@ -53,6 +53,13 @@ TEST_F(BadPaths, AHostWhoseNetworkAdds50Milliseconds) {
   expect_the_whole_image_to_go_on();
 }
 
+TEST_F(BadPaths, AHostWhoseNetworkAdds600Milliseconds) {
+  start({});
+  cluster->machine(follower).timing().network = 600ms;
+  keep_reading(follower);
+  expect_the_whole_image_to_go_on();
+}
+
 TEST_F(BadPaths, AHostThatLosesItsPeersButNotEtcd) {
   start({.east_nodes = 4, .shards = 4});
   cut_off_from_its_peers(follower);
