@@ -315,3 +315,8 @@ Read by a model that wrote none of these changes. It read the diffs, and ran non
 | `SiteStatus`, `Judge`, `SickMachine` | They follow problems' codes and fields. | Yes: the same cases, and the last two demand more. |
 | `test_config.py` | `reload --dry-run` must exit with 2. | Yes: that is the new behaviour, and the text is still checked. |
 | `test_runbook.py`, now `test_procedures.py` | It follows the new pages. | Every check of an outcome stays, and more procedures run. The step for a full disk is gone. |
+
+## A link that drops large packets
+
+`test_a_link_that_drops_large_packets_is_a_problem_at_every_look` needs channels that are answered and carry no batch. Nodes now [get past its fault](bugs/t-bad-paths.md)
+with small packets, so it drops those too once a connection is greeted. Its assertions are unchanged.

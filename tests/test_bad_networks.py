@@ -18,6 +18,10 @@ def test_a_link_that_drops_large_packets_is_a_problem_at_every_look(lab: Lab) ->
     lab.start_load(rate="4MB/s", duration="100s", content="encrypted")
     lab.wait_until_replicated(timeout=20)
     in_both_sites("nft", "add rule ip lab faults iifname wan meta length > 1500 drop")
+    # Nodes then try smaller packets. Past a connection's greetings, those are lost too.
+    in_both_sites("nft", "add chain ip lab tracked { type filter hook prerouting priority 0; };"
+                  "add rule ip lab tracked iifname wan meta length > 500"
+                  " ct original bytes > 8000 drop")
     time.sleep(10)
     cut, end = lab.status("east")["committed_cut"], time.monotonic() + 45
     while time.monotonic() < end:

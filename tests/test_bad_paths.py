@@ -2,7 +2,7 @@
 
 import time
 
-from harness import Lab
+from harness import Lab, run
 
 
 def test_a_host_that_is_very_far_from_its_leader_is_part_of_a_cut(lab: Lab) -> None:
@@ -13,3 +13,20 @@ def test_a_host_that_is_very_far_from_its_leader_is_part_of_a_cut(lab: Lab) -> N
     time.sleep(40)
     lag = lab.status("west")["lag_seconds"]
     assert lag is not None and lag <= 30
+
+
+def test_a_host_that_loses_large_packets_holds_no_image_back(lab: Lab) -> None:
+    lab.up(hosts=3, volume_size="64MiB")
+    lab.wait_for_status("east", timeout=20, survives_one_loss=True)
+    lab.start_load(rate="1MB/s", duration="100s", content="encrypted")
+    lab.wait_until_replicated(timeout=20)
+    members = lab.members()
+    host = members["east-1"]["address"]
+    for node in ("east-0", "west-0"):
+        run("nsenter", f"--target={members[node]['pid']}", "--net", "nft",
+            f"add rule ip lab faults ip saddr {host} meta length > 1200 drop")
+    end = time.monotonic() + 45
+    while time.monotonic() < end:
+        status = lab.status("west")
+        assert (status["lag_seconds"] or 0) <= 30, status
+        time.sleep(0.5)

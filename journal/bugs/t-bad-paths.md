@@ -57,3 +57,18 @@ after that time before any outside reply. Its own clock only chooses when to mar
 **Tests.** `FarNode.*` from 140 ms to 1.9 s, `FarCut.*`, `BadPaths.*Adds*`, and `test_a_host_that_is_very_far_from_its_leader_is_part_of_a_cut`, which was a known bug's.
 
 **Cost.** Such a host holds its replies for about 1.4 round trips after each 7 s without a cut, and the newest image stands for five round trips or more meanwhile. Beyond 2 s, channels close as silent.
+
+## A host that loses large packets on every path (K47)
+
+**Cause.** Each new channel was answered, and ended at its first batch. No carrier could help.
+
+**Fix.** The kernel's counts tell such a path from one that is down (`os/black_holes.h`). The node then sends in parts of 1 KiB, each with `MSG_EOR`.
+
+**Not chosen.** `TCP_MAXSEG` must be set before a connection begins, so not for one caller of a listener, and a filter may see a packet before the offload has
+split it. `tcp_mtu_probing` is a setting of the whole machine.
+
+**Tests.** `BlackHole*`, and `test_a_host_that_loses_large_packets_holds_no_image_back`, which was a known bug's.
+
+**Cost.** One `getsockopt` for each connection at each check for silence, and at each keep-alive. On such a path, a system call for each KiB, and a new stall of some seconds every 30 min.
+
+**Left.** etcd's client still sends large packets, so such a host may stay unmirrored.

@@ -81,6 +81,7 @@ void Connection::shake_hands() {
 }
 
 void Connection::on_handshake_step(const Result<bool>& is_done) {
+  limit_packets();
   const auto is_flushed = tls_->push();  // After a failure, this sends the alert.
   if (!is_done) return end(is_done.error());
   if (!*is_done) {
@@ -235,11 +236,18 @@ void Connection::refuse(const std::string& reason) {
   std::ignore = tls_->push();
 }
 
+void Connection::limit_packets() {
+  if (transport_.black_holes.empty()) return;
+  tls_->set_packet_bytes(transport_.black_holes.packet_bytes(dialled_.value_or(peer_.name),
+                                                             transport_.clock.steady()));
+}
+
 void Connection::write() {
   writing_ = Writing::kDue;
   if (loan_) return;
   for (Bytes& piece : pieces_) tls_->enqueue(std::move(piece));
   pieces_.clear();
+  limit_packets();
   if (tls_->queued_bytes() < kJobBytes) return note_push(tls_->push());
   lend(
       transport_.crew, false, [&tls = *tls_] { return tls.push(); },

@@ -12,6 +12,7 @@
 
 #include "env/crew.h"
 #include "os/beat.h"
+#include "os/black_holes.h"
 #include "os/frame.h"
 #include "os/introducer.h"
 #include "os/reactor.h"
@@ -31,6 +32,7 @@ struct Transport {
   Nanos greeting_limit;  // From the start of a connection to the peer's first frame.
   Introducer* introducer = nullptr;
   Beats beats;
+  BlackHoles black_holes;
 };
 
 class Connection {
@@ -61,6 +63,8 @@ class Connection {
   // See env::ChannelOptions.
   void set_read_delay(Nanos delay);
   TcpFlow flow() const { return tls_ ? flow_of(socket_->descriptor()) : TcpFlow{}; }
+  void watch_the_path() { path_.note(flow()); }  // Call it when the peer was just heard.
+  bool loses_large_packets() const { return path_.is_convinced(flow()); }
   const env::Peer& peer() const { return peer_; }
 
   void enqueue(Frame frame);
@@ -108,6 +112,7 @@ class Connection {
   void read_slice();
   void read_in_job();
 
+  void limit_packets();
   void write();
   void note_push(const Result<bool>& is_unblocked);
   void go_on_writing();
@@ -126,6 +131,7 @@ class Connection {
   std::optional<Loan> loan_;
   std::unique_ptr<env::Timer> greeting_timer_;
   std::optional<Congestion> bulk_;
+  BlackHoleWatch path_;
 
   bool is_read_due_ = false;  // Once the loan ends.
   bool is_flooded_ = false;   // A slice was not enough, and the socket has not run dry since.

@@ -190,7 +190,7 @@ bool StripedChannel::admit(Connection& /*from*/, const FrameHeader& header) {
 
 void StripedChannel::on_frame(Connection& from, Frame frame) {
   if (frame.kind == FrameKind::kRefusal) return on_end(from, {"refused: " + frame.message.head});
-  if (frame.kind == FrameKind::kKeepAlive) return;
+  if (frame.kind == FrameKind::kKeepAlive) return from.watch_the_path();
   if (frame.kind == FrameKind::kWelcome && (dialled_ || frame.number != 0)) {
     const Status met = take_introduction(transport_, peer_, frame);
     if (!met) return close(met.error());
@@ -232,6 +232,7 @@ void StripedChannel::tick() {
     const bool is_queued = waits_its_turn_ && stripes_.size() == 1 && connection.awaits_greeting();
     const bool is_excused = connection.is_paused() || is_queued;
     stripe.silent_ticks = connection.has_heard() || is_excused ? 0 : stripe.silent_ticks + 1;
+    connection.watch_the_path();
   }
   const auto [liveliest, quietest] =
       std::ranges::minmax_element(stripes_, {}, &Stripe::silent_ticks);
@@ -267,6 +268,11 @@ void StripedChannel::close_soon(Error error) {
 }
 
 void StripedChannel::close(Error error) {
+  if (std::ranges::any_of(stripes_, &Connection::loses_large_packets, &Stripe::connection)) {
+    error.message +=
+        fmt::format("; the path loses large packets, so the next carry {} bytes",
+                    transport_.black_holes.note(peer_.name, transport_.clock.steady()));
+  }
   drop_everything();
   error.message =
       fmt::format("channel '{}' with {}: {}", hello_.service(), peer_.name, error.message);

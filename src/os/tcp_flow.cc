@@ -63,7 +63,10 @@ TcpFlow flow_of(int socket) {
               less(info.tcpi_bytes_sent, info.tcpi_bytes_retrans + info.tcpi_bytes_acked),
           .window_bytes = std::max<std::uint64_t>(info.tcpi_snd_wnd, packet_bytes),
           .bytes_per_second = std::max<std::uint64_t>(info.tcpi_pacing_rate, 1),
-          .round_trip = std::chrono::microseconds(info.tcpi_rtt)};
+          .round_trip = std::chrono::microseconds(info.tcpi_rtt),
+          .acknowledged_bytes = info.tcpi_bytes_acked,
+          .timeouts = info.tcpi_retransmits,
+          .has_heard_since_sending = info.tcpi_last_data_recv < info.tcpi_last_data_sent};
 }
 
 }  // namespace tidemark::os

@@ -24,6 +24,9 @@ struct TcpFlow {
   std::uint64_t window_bytes = 1;      // The receiver's.
   std::uint64_t bytes_per_second = 1;  // Of pacing.
   Nanos round_trip{};
+  std::uint64_t acknowledged_bytes = 0;
+  int timeouts = 0;                      // In a row, of the oldest packet.
+  bool has_heard_since_sending = false;  // New data, and not a packet that came before.
 
   // About how long the last of `bytes` would wait in the socket, if they were written now.
   Nanos wait_for(std::uint64_t bytes) const;

@@ -135,11 +135,15 @@ Status TlsStream::encrypt_slice() {
 }
 
 Result<bool> TlsStream::flush() {
-  const ssize_t count = TEMP_FAILURE_RETRY(
-      send(socket_, unsent_.data() + sent_, unsent_.size() - sent_, MSG_NOSIGNAL));
-  if (count < 0 && errno != EAGAIN) return fail("{}", std::generic_category().message(errno));
-  if (count > 0) sent_ += count;
-  if (sent_ < unsent_.size()) return false;
+  // MSG_EOR keeps the kernel from joining two parts, also when it sends them again.
+  const int flags = MSG_NOSIGNAL | (packet_bytes_ == SIZE_MAX ? 0 : MSG_EOR);
+  while (sent_ < unsent_.size()) {
+    const ByteView part = ByteView(unsent_).substr(sent_, packet_bytes_);
+    const ssize_t count = TEMP_FAILURE_RETRY(send(socket_, part.data(), part.size(), flags));
+    if (count < 0 && errno != EAGAIN) return fail("{}", std::generic_category().message(errno));
+    if (count > 0) sent_ += count;
+    if (std::cmp_less(count, part.size())) return false;
+  }
   unsent_.clear();
   sent_ = 0;
   return true;

@@ -28,6 +28,7 @@ class TlsStream {
   std::uint64_t bytes_heard() const { return BIO_number_read(SSL_get_rbio(ssl_.get())); }
   std::optional<Nanos> arrival() const { return arrivals_.arrival(); }  // Of all read so far.
 
+  void set_packet_bytes(std::size_t most) { packet_bytes_ = most; }
   void enqueue(Bytes piece);
   std::size_t queued_bytes() const { return plain_bytes_ + unsent_.size() - sent_; }
   // Sends what is queued, or about a MiB of it. False: call again once the socket is writable.
@@ -47,6 +48,7 @@ class TlsStream {
   std::size_t plain_bytes_ = 0;  // The rest.
   Bytes unsent_;
   std::size_t sent_ = 0;  // Of unsent_.
+  std::size_t packet_bytes_ = SIZE_MAX;
   std::uint64_t writes_ = 0;
   pki::Owned<SSL, SSL_free> ssl_;
 };

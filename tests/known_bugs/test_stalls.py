@@ -53,22 +53,3 @@ def test_replication_adds_at_most_a_millisecond() -> None:
     added = p99() - p99(no_replication=True)
     with promise():
         assert added <= 0.001
-
-
-@may_show("K47: a host that loses large packets on every path holds the whole image back.")
-def test_a_host_that_loses_large_packets_holds_no_image_back(lab: Lab) -> None:
-    lab.up(hosts=3, volume_size="64MiB")
-    lab.wait_for_status("east", timeout=20, survives_one_loss=True)
-    lab.start_load(rate="1MB/s", duration="100s", content="encrypted")
-    lab.wait_until_replicated(timeout=20)
-    members = lab.members()
-    host = members["east-1"]["address"]
-    for node in ("east-0", "west-0"):
-        run("nsenter", f"--target={members[node]['pid']}", "--net", "nft",
-            f"add rule ip lab faults ip saddr {host} meta length > 1200 drop")
-    end = time.monotonic() + 45
-    while time.monotonic() < end:
-        status = lab.status("west")
-        with promise():
-            assert (status["lag_seconds"] or 0) <= 30, status
-        time.sleep(0.5)
