@@ -72,3 +72,19 @@ split it. `tcp_mtu_probing` is a setting of the whole machine.
 **Cost.** One `getsockopt` for each connection at each check for silence, and at each keep-alive. On such a path, a system call for each KiB, and a new stall of some seconds every 30 min.
 
 **Left.** etcd's client still sends large packets, so such a host may stay unmirrored.
+
+## A busy host that has lost its peers missed its patient cuts (N118)
+
+**Found by** the lead, on real processes on a crowded machine: the lag reached 30.5 s.
+
+**Cause.** The logs show three patient cuts that completed, 7 s apart, and no return of the shard. By reading there are two ways, and the logs do not say which it was.
+The host had about 0.3 s to ship its cut before the others' next one was committed. And its journal held under a second of writes, so it may have shipped from the
+spool, which keeps only every 32nd cut.
+
+**Fix.** Such a cut gets a number that a backlog keeps, and once it is complete the others' next cut comes 1.5 s later.
+
+**Tests.** `BadPaths.AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut`, and `test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s`, which was a known bug's.
+
+**Cost.** While a host is that far, the newest image stands for 1.5 s longer at each patient cut.
+
+**Left.** A far host that also ships over 2 s late joins only when the standby happens to wait for it.

@@ -16,6 +16,7 @@ constexpr Nanos kLateMemory = 2s;
 constexpr Nanos kTimeToCall = 300ms;  // For running nodes to find a new leader.
 // After a patient cut, so that the standby has it of every shard before a later one of most.
 constexpr Nanos kGatheringTail = 200ms;
+constexpr Nanos kTimeToShip = 1500ms;   // On top of that, once a laggard has vouched for it.
 constexpr Nanos kRivalSilence = 400ms;  // Longer than a member leaves between probes.
 constexpr Nanos kFurthestAhead = 2s;    // A member's verdict on a later cut is ignored.
 constexpr std::uint64_t kMostQueuedBytes = 64 * kKiB;  // Past it, the member is dropped.
@@ -234,6 +235,14 @@ bool Leader::lacks_a_running_node(Nanos cut_time, Nanos now) const {
   });
 }
 
+bool Leader::has_a_distant_laggard(Nanos now) const {
+  return std::ranges::any_of(sessions_, [&](const auto& entry) {
+    const Session& session = entry.second;
+    return session.bound_width > options_.hold_limit && !session.shards.empty() &&
+           is_laggard(session.shards[0], now) && rule_holds("give-a-laggard-time-to-ship");
+  });
+}
+
 void Leader::note_absences(Nanos now) {
   next_laggard_at_ = Nanos::max();
   if (!options_.passes_laggards) return;
@@ -294,6 +303,7 @@ void Leader::advance() {
     sent.set_time(outcome.time.count());
     sent.set_number(outcome.number);
     if (outcome.number != 0 && is_gathered(outcome.time)) schedule_.note_gap_closed();
+    if (outcome.number != 0 && tally_.is_rounded(outcome.time)) gathering_.second += kTimeToShip;
     schedule_.note_outcome(now, outcome.number != 0 && !lacks_a_running_node(outcome.time, now));
   }
   if (roster_changed_ || !news.outcomes().empty()) note_bounds();
@@ -310,6 +320,7 @@ void Leader::advance() {
     *news.mutable_grid() = to_wire(*grid);
     const Nanos tail = kGatheringTail + schedule_.time_for_the_farthest();
     if (grid->patient) gathering_ = {grid->from, *grid->patient + tail};
+    if (grid->patient && has_a_distant_laggard(now)) tally_.round_up_at(*grid->patient);
     const Nanos since = schedule_.last_complete();
     if (grid->patient && std::exchange(warned_since_, since) != since) {
       env_.log.warn(

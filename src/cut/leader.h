@@ -64,6 +64,7 @@ class Leader {
   bool gets_its_chance(std::uint32_t shard, Nanos cut_time, Nanos now) const;
   bool is_passed_over(std::uint32_t shard, Nanos cut_time, Nanos now) const;
   bool lacks_a_running_node(Nanos cut_time, Nanos now) const;
+  bool has_a_distant_laggard(Nanos now) const;
   std::uint32_t index_of(const std::string& shard);
   void open(Nanos time, Nanos now);
   Nanos deadline_of(Nanos cut_time) const;

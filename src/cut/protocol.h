@@ -24,6 +24,9 @@ inline constexpr Nanos kFarRoundTrip = 150ms;
 inline constexpr Nanos kWidestNearBound = 250ms;
 inline constexpr Nanos kWidestBound = 2s;
 
+// A patient cut with a laggard gets a multiple of this, as a backlog keeps no other cuts.
+inline constexpr std::uint64_t kRoundNumber = 32;
+
 // Nodes spread their probes over at least this long, so that they do not queue at the leader.
 constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std::int64_t>(nodes); }
 Nanos draw_up_to(env::Loop& loop, Nanos most);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/rules.h"
+#include "cut/protocol.h"
 
 namespace tidemark::cut {
 
@@ -35,6 +36,7 @@ void Tally::vouch(Nanos time, std::span<const std::uint32_t> shards) {
   while (!open_.empty() && open_.begin()->first < time) fail(open_.begin()->first);
   decided_before_ = time + 1ns;
   failed_.erase(failed_.begin(), failed_.upper_bound(time));
+  if (is_rounded(time)) last_number_ += kRoundNumber - 1 - last_number_ % kRoundNumber;
   outcomes_.push_back({time, ++last_number_});
 }
 

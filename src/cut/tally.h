@@ -1,7 +1,7 @@
 // The leader's count of vouches, by shard, and the numbering of complete cuts. No I/O.
 //
 // Invariant: cuts are decided once, complete ones in order of time, with consecutive numbers
-// unless raise_number() intervenes.
+// unless raise_number() or round_up_at() intervenes.
 #pragma once
 
 #include <cstdint>
@@ -35,6 +35,8 @@ class Tally {
   void excuse(std::span<const std::uint32_t> shards);
   void fail(Nanos time);
   void raise_number(std::uint64_t number);
+  void round_up_at(Nanos time) { round_at_ = time; }  // See kRoundNumber.
+  bool is_rounded(Nanos time) const { return time == round_at_; }
 
   // What was decided since the last call, in order.
   std::vector<Outcome> take_outcomes();
@@ -54,6 +56,7 @@ class Tally {
   std::set<Nanos> failed_;  // Since then.
   std::vector<Outcome> outcomes_;
   std::uint64_t last_number_ = 0;
+  std::optional<Nanos> round_at_;
 };
 
 }  // namespace tidemark::cut

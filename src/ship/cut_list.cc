@@ -2,10 +2,13 @@
 
 #include <algorithm>
 
+#include "cut/protocol.h"
+
 namespace tidemark::ship {
 namespace {
 constexpr std::size_t kMaxCuts = 4096;
-}
+static_assert(cut::kRoundNumber % kAnchorStride == 0);
+}  // namespace
 
 void CutList::add(const cut::CompleteCut& cut) {
   cuts_.push_back(cut);
