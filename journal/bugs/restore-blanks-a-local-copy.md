@@ -17,6 +17,7 @@ and the plan says whether the copy has the seal. Nor can the shard's key judge t
 **What failed.** The tester of this fix found two holes. A local copy that had been away replaced the owner's later adopted file: it now does so only if it has
 the seal. And a silent one was passed over if the standby lacked just one volume: that now refuses too.
 
-**Left.** A local copy that is in the middle of a comparison is a mix, and is not used. What the restored owner overwrites there is set aside.
+**A local copy in the middle of a comparison** was still passed over, and then blanked. It now gives each volume of which nothing else has any data, and that no rejoin can carry back.
+That is a mix of two moments, so `attach` needs `--even-if-mixed`: `…ALocalCopyThatIsBeingCompared…`.
 
 **Test.** `RestoreFromCopies.TheLocalCopyGives…`, `…ASilentLocalCopy…`.

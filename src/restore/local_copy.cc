@@ -13,6 +13,15 @@ bool follows_on(const history::proto::State& copy, const ShardPlan& plan) {
          copy.image_source().lsn() >= plan.cut_position.lsn();
 }
 
+bool is_half_compared(const history::proto::State& copy) {
+  return !copy.has_image_source() && !copy.has_image_cut();
+}
+
+bool would_be_blank_for_good(const ShardPlan& plan, const std::string& volume) {
+  return !plan.is_from_before_rejoin && !plan.described.lives().contains(volume) &&
+         !plan.blank.contains(volume);
+}
+
 bool is_at_the_seal(const wire::Position& held, const ShardPlan& plan) {
   const mirror::Custody& custody = plan.key.custody;
   return custody.epoch() == plan.epoch && mirror::is_sealed(custody) && !custody.is_void() &&
@@ -25,15 +34,18 @@ bool is_at_the_seal(const wire::Position& held, const ShardPlan& plan) {
 void take_from_local_copy(const ShardFacts& facts, ShardPlan& plan) {
   if (facts.standing.phase() != Standing::LOST || facts.local_copies.empty()) return;
   const auto& [node, copy] = *facts.local_copies.begin();
-  if (!copy || !follows_on(*copy, plan) || !rule_holds("restore-from-the-local-copy")) return;
-  const bool has_all = is_at_the_seal(copy->image_source(), plan);
+  if (!copy || !rule_holds("restore-from-the-local-copy")) return;
+  const bool is_a_mix = is_half_compared(*copy);
+  if (!is_a_mix && !follows_on(*copy, plan)) return;
+  const bool has_all = !is_a_mix && is_at_the_seal(copy->image_source(), plan);
   for (config::Volume& volume : plan.volumes) {
     const std::string& name = volume.name;
     const bool is_whole = copy->whole_sizes().contains(name);
     // The owner's own file may be later than a copy that was away.
     const bool has_own_data = std::ranges::count(facts.standing.occupied(), name) > 0;
     if (!plan.unsound.contains(name) || !copy->lives().contains(name) ||
-        (has_own_data && !(is_whole && has_all))) {
+        (has_own_data && !(is_whole && has_all)) ||
+        (is_a_mix && !would_be_blank_for_good(plan, name))) {
       continue;
     }
     plan.from_local_copy.insert(name);
@@ -47,6 +59,7 @@ void take_from_local_copy(const ShardFacts& facts, ShardPlan& plan) {
     const std::string_view mark = carry_mark_of(copy->lives().at(name));
     if (!mark.empty()) plan.carried[name] = mark == kCarriedLife;
     plan.mixed_by.erase(name);
+    if (is_a_mix) plan.mixed_by[name].Clear();
     if (copy->mixed_by().contains(name)) plan.mixed_by[name] = copy->mixed_by().at(name);
   }
   if (plan.from_local_copy.empty()) return;

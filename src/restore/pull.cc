@@ -62,6 +62,7 @@ void Pull::run(Callback<Status> done, bool marks_lost_blocks) {
   if (!local_) return ask();
   history::proto::Request pin;
   pin.mutable_pin()->set_as_applied(true);
+  pin.mutable_pin()->set_takes_a_mix(!further_.empty());
   local_->ask(pin, {}, patience(), [this](const Result<history::Answer>& pinned) {
     if (!pinned && !further_.empty()) return finish(std::unexpected(pinned.error()));
     advanced_at_ = env_.clock.steady();

@@ -147,6 +147,22 @@ TEST_F(RestoreFromCopies, ALocalCopyThatWasAwayDoesNotReplaceTheOwnersFile) {
   EXPECT_TRUE(read("east", "archive@stale") == later);
 }
 
+TEST_F(RestoreFromCopies, ALocalCopyThatIsBeingComparedGivesWhatItHasAsAMix) {
+  adopt_an_archive();
+  start_all();
+  empty_the_disk_of("east-1");
+  group.start("east-1");
+  const std::string path = "/data/shards/s0/volumes/archive";
+  ASSERT_TRUE(group.world.run_until([&] { return file_on("east-1", path) == mail; }));
+  replace_the_owner();
+  ASSERT_OK(restore());
+  EXPECT_TRUE(read("east", "archive@stale") == mail);
+  admin::Desk desk = group.desk();
+  EXPECT_THAT(error_of(admin::attach(desk, "east", {"archive"}, true)),
+              HasSubstr("--even-if-mixed"));
+  EXPECT_OK(admin::attach(desk, "east", {"archive"}, true, /*takes_a_mix=*/true));
+}
+
 TEST_F(RestoreFromCopies, ASilentLocalCopyIsNotTakenForAnEmptyOne) {
   lose_the_standbys_disks_and_the_owners();
   group.machine("east-1").kill();
