@@ -14,7 +14,9 @@ becomes blank, and the undo keeps it.
 **Rejected.** Blanking every volume that the snapshot lacks. It may have been of another database then, or be only on a silent copy.
 
 **Left.** Where the layout cannot show that the volume is newer (a promotion since, or a shard that the snapshot does not cover), the rollback
-still refuses, and says how to leave the volume out. A shard obeys one command at a time, so a lossy restore that must take back another database
-on the rollback's own shard is refused until the rollback ends or is interrupted.
+still refuses, and says how to leave the volume out.
+
+**On the rollback's own shard,** a lossy restore that had to take back another database was still refused, as a shard obeyed one command at a time (N32). It now has a second session,
+which only such a restore may use, and both transfers share the service by their tickets: `ARestoreTakesBackAnotherDatabaseOfItsShard`. To interrupt the rollback instead would keep its database down.
 
 **Tests.** `RollbackOverlap.AnotherHostIsRestoredBesideIt`, `AVolumeThatIsAddedMidway…` and `AVolumeThatIsNewerThanTheSnapshot…`.

@@ -6,28 +6,56 @@
 
 namespace tidemark::ship {
 
-TransferReceiver::TransferReceiver(env::Env env, Terms terms, Original own, Write write)
+// The shard's service, which gives each request to the receiver with its ticket.
+struct TransferReceiver::Door {
+  Door(env::Network& network, const std::string& shard)
+      : callers(network, transfer_service_of(shard),
+                {[this](const env::Peer& peer) { return find(peer, 0) != nullptr; },
+                 std::bind_front(&Door::pass_on, this)}) {}
+
+  // Failing that, any that expects the peer, and will refuse the ticket.
+  TransferReceiver* find(const env::Peer& peer, std::uint64_t ticket) const {
+    TransferReceiver* found = nullptr;
+    for (TransferReceiver* one : receivers) {
+      if (peer.is_operator || !one->terms_.senders.contains(peer.name)) continue;
+      if (found == nullptr || one->terms_.ticket == ticket) found = one;
+    }
+    return found;
+  }
+  void pass_on(wire::CallerId caller, proto::TransferRequest request, Bytes body) {
+    TransferReceiver* receiver = find(callers.peer(caller), request.ticket());
+    if (receiver == nullptr) return callers.drop(caller);
+    const Asker asker{caller, request.id()};
+    const Status taken = receiver->obey(asker, std::move(request), std::move(body));
+    if (!taken) receiver->reply(asker, taken);
+  }
+
+  std::vector<TransferReceiver*> receivers;
+  wire::Callers<proto::TransferRequest> callers;
+};
+
+TransferReceiver::TransferReceiver(env::Env env, Terms terms, Original own, Write write,
+                                   const TransferReceiver* beside)
     : env_(env),
       terms_(std::move(terms)),
       own_(std::move(own)),
       write_(std::move(write)),
       worker_(env.loop.worker("transfer", env::Priority::kBackground)),
-      callers_(env.network, transfer_service_of(terms_.shard),
-               {[this](const env::Peer& peer) {
-                  return !peer.is_operator && terms_.senders.contains(peer.name);
-                },
-                [this](wire::CallerId caller, proto::TransferRequest request, Bytes body) {
-                  const Asker asker{caller, request.id()};
-                  const Status taken = obey(asker, std::move(request), std::move(body));
-                  if (!taken) reply(asker, taken);
-                }}) {}
+      door_(beside != nullptr ? beside->door_ : std::make_shared<Door>(env.network, terms_.shard)) {
+  door_->receivers.push_back(this);
+}
+
+TransferReceiver::~TransferReceiver() {
+  if (sender_) door_->callers.drop(*sender_);
+  std::erase(door_->receivers, this);
+}
 
 // Replies, now or later, unless it fails.
 Status TransferReceiver::obey(Asker asker, proto::TransferRequest request, Bytes body) {
   TRY(wire::check_format("the transfer's protocol", request.version(), kTransferVersion));
   if (request.ticket() != terms_.ticket) return fail("that restore has ended");
   if (sender_ != asker.caller) {
-    if (sender_) callers_.drop(*sender_);
+    if (sender_) door_->callers.drop(*sender_);
     sender_ = asker.caller;
     decompressor_ = std::make_shared<Decompressor>();
   }
@@ -104,7 +132,7 @@ void TransferReceiver::write_all(const Unpacked& batch, Callback<Status> done) {
 void TransferReceiver::reply(Asker asker, const Status& outcome, proto::TransferReply message) {
   message.set_id(asker.request);
   if (!outcome) message.set_refusal(outcome.error().message);
-  callers_.send(asker.caller, wire::pack(message));
+  door_->callers.send(asker.caller, wire::pack(message));
 }
 
 }  // namespace tidemark::ship

@@ -23,12 +23,15 @@ class TransferReceiver {
   // Empty data stands for zeroes, and need only last for the call. Calls back once it is durable.
   using Write = Callback<const Extent&, ByteView, Callback<Status>>;
 
-  // `own` shows what `write` changes.
-  TransferReceiver(env::Env env, Terms terms, Original own, Write write);
+  // `own` shows what `write` changes. `beside` is the shard's other receiver, if it has one.
+  TransferReceiver(env::Env env, Terms terms, Original own, Write write,
+                   const TransferReceiver* beside);
+  ~TransferReceiver();
 
   bool is_writing() const { return open_batches_ != 0; }
 
  private:
+  struct Door;
   struct Asker {
     wire::CallerId caller{};
     std::uint64_t request = 0;
@@ -55,7 +58,7 @@ class TransferReceiver {
   std::size_t open_batches_ = 0;
   std::uint64_t open_bytes_ = 0;
   std::unique_ptr<env::Worker> worker_;
-  wire::Callers<proto::TransferRequest> callers_;
+  std::shared_ptr<Door> door_;
   Lifetime lifetime_;
 };
 

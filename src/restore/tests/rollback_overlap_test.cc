@@ -199,6 +199,33 @@ TEST(RollbackOverlap, AnotherHostIsRestoredBesideIt) {
   }
 }
 
+TEST(RollbackOverlap, ARestoreTakesBackAnotherDatabaseOfItsShard) {
+  Damaged rig(5, 4 * kMiB, [](config::Config& config) {
+    config.mirrors = config::Mirrors::kOff;
+    config.shards.at("s2").volumes.at(0).database = "s0";
+  });
+  ASSERT_OK(rig.prepare());
+  for (std::uint64_t at = 0; at < 4 * kMiB; at += 256 * kKiB) {
+    ASSERT_OK(rig.write("s2.data", at, 128 * kKiB));
+  }
+  const Contents wanted = rig.read("east").value();
+  ASSERT_OK(rig.run("good"));
+  rig.rate = 64 * kKiB;
+  const auto errand = rig.begin_for(10min, rig.last_plan.undo.at("split"));
+  ASSERT_OK(rig.await("its pull", [&] { return rig.meter.running > 0; }));
+  const Bytes log = rig.Rig::read("s2.log").value();
+  rig.lose_disk("east-0");
+  ASSERT_OK(rig.write("s2.log", 0, 4 * kKiB));
+  ASSERT_OK(rig.restore(/*yes=*/true));
+  EXPECT_TRUE(rig.Rig::read("s2.log") == log);
+  ASSERT_FALSE(errand->is_done());
+  rig.meter.rate = 0;
+  ASSERT_OK(rig.await("its end", [&] { return errand->is_done(); }));
+  EXPECT_OK(rig.last_outcome);
+  EXPECT_TRUE(rig.read("east") == wanted);
+  EXPECT_OK(rig.await_equal_sites());
+}
+
 TEST(RollbackOverlap, AVolumeThatIsAddedMidwayKeepsItsWritesAndBarsNeitherEnd) {
   for (const bool undoes : {false, true}) {
     const std::string shard = undoes ? "s0" : "s2";
