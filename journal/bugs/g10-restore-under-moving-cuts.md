@@ -17,3 +17,6 @@ the volumes are those that were planned for. From the third try on, the pins ask
 **Tests.** `MovingCuts.ARestorePinsOneThoughEachRoundTripSeesAnother`, with none, one and two shards that serve and go back too. `LaterCut` has both holes.
 
 **Left.** Owners in a promoted site give only their last commit. Two of those agree only if no commit falls between their pins, which gets five tries.
+
+**A like limit** (K45) ended a restore after four plans, though each had only passed over another shard's failed local copy. A host with five shards and one hung neighbour was enough.
+Such a plan no longer counts: `FailingLocalCopies.AreAllPassedOver`.

@@ -62,5 +62,26 @@ TEST_F(FromLocalCopy, TheStandbyGivesTheRestIfItDies) {
   expect_the_standbys_cut();
 }
 
+TEST(FailingLocalCopies, AreAllPassedOver) {
+  Rig rig(1, config::Mirrors::kOff, 448 * kKiB, [](config::Config& config) {
+    config.source_copies = 2;
+    config.failover.move_after.reset();
+    for (const char* name : {"s2a", "s2b", "s2c", "s2d"}) {
+      simulator::add_shard(config, {}, name).home = config.shards.at("s2").home;
+    }
+  });
+  ASSERT_OK(rig.cluster().start());
+  ASSERT_OK(rig.cluster().catch_up());
+  ASSERT_OK(rig.cluster().await_local_copies());
+  rig.stop_clients();
+  const Contents wanted = rig.served().value();
+  rig.lose_disk("east-2");
+  rig.run_for(5s);
+  rig.cluster().machine("east-3").timing().disk = fake::kHung;
+  ASSERT_OK(rig.restore(true));
+  rig.cluster().machine("east-3").timing().disk = {};
+  EXPECT_TRUE(rig.served() == wanted);
+}
+
 }  // namespace
 }  // namespace tidemark::restore
