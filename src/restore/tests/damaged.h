@@ -25,6 +25,9 @@ class Damaged : public Rig {
   Status prepare(Nanos keep = {}) {
     TRY(cluster().start());
     run_for(500ms);
+    return damage(keep);
+  }
+  Status damage(Nanos keep = {}) {
     TRY(cluster().catch_up());
     stop_clients();
     good = read("east").value();

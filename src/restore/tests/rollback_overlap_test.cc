@@ -365,6 +365,29 @@ TEST(RollbackOverlap, APromotedSiteNeedsNoRejoinAndItsUndoOutlastsOne) {
   EXPECT_TRUE(rig.read("west") == rig.damaged);
 }
 
+TEST(RollbackOverlap, ASealFromBeforeAFailoverDoesNotHoldItUp) {
+  Damaged rig(18, 448 * kKiB, [](config::Config& config) {
+    config.mirrors = config::Mirrors::kOff;
+    config.source_copies = 2;
+  });
+  simulator::Cluster& cluster = rig.cluster();
+  ASSERT_OK(cluster.start());
+  ASSERT_OK(cluster.catch_up());
+  for (const auto& node : cluster.config().nodes_of("east"))
+    rig.hosts().node(node)->shut_down([] {});
+  rig.run_for(1s);
+  for (const auto& node : cluster.config().nodes_of("east")) cluster.machine(node).kill();
+  ASSERT_OK(cluster.promote("west"));
+  rig.hosts().start_the_dead();
+  rig.run_for(3s);
+  ASSERT_OK(cluster.rejoin("east"));
+  ASSERT_OK(cluster.catch_up());
+  ASSERT_OK(cluster.switch_over("east"));
+  ASSERT_OK(rig.damage());
+  ASSERT_OK(rig.run("good"));
+  EXPECT_TRUE(rig.read("east") == rig.good);
+}
+
 TEST(RollbackOverlap, AWithheldDatabaseIsNotRefusedForWantOfEtcd) {
   Damaged rig(17, 448 * kKiB,
               [](config::Config& config) { config.mirrors = config::Mirrors::kOff; });
