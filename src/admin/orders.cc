@@ -7,12 +7,17 @@ namespace {
 constexpr Nanos kOrderPatience = 30s;
 }
 
+Status check_none_refuses(const Answers& answers) {
+  for (const auto& [node, answer] : answers.nodes) {
+    if (!answer.refusal().empty()) return fail("{} refuses: {}", node, answer.refusal());
+  }
+  return {};
+}
+
 void collect_answers(Survey& survey, proto::Request order, Callback<Result<Answers>> done) {
   survey.ask(std::move(order), kOrderPatience, [done = std::move(done)](Answers answers) mutable {
-    for (const auto& [node, answer] : answers.nodes) {
-      if (!answer.refusal().empty()) return done(fail("{} refuses: {}", node, answer.refusal()));
-    }
-    done(std::move(answers));
+    const Status obeyed = check_none_refuses(answers);
+    obeyed ? done(std::move(answers)) : done(std::unexpected(obeyed.error()));
   });
 }
 
@@ -72,6 +77,13 @@ bool is_deposed_unheard(env::Network& network, const std::string& site, const wi
                         const wire::Epoch& theirs) {
   return theirs.number() > ours.number() && ours.source_site() == site &&
          theirs.source_site() != site && wire::check_warrant(network, theirs);
+}
+
+bool is_any_starting(const Answers& answers) {
+  return std::ranges::any_of(answers.nodes, [](const auto& entry) {
+    return std::ranges::count(entry.second.shards(), proto::ShardStatus::STARTING,
+                              &proto::ShardStatus::phase) > 0;
+  });
 }
 
 std::string causes_of(const SiteStatus& status) {

@@ -36,4 +36,7 @@ bool is_deposed_unheard(env::Network& network, const std::string& site, const wi
 // The site's problems, each on a line of its own, to end a message with.
 std::string causes_of(const SiteStatus& status);
 
+Status check_none_refuses(const Answers& answers);
+bool is_any_starting(const Answers& answers);
+
 }  // namespace tidemark::admin

@@ -41,7 +41,10 @@ Survey::Survey(env::Env env, const config::Config& config, const std::string& si
 void Survey::learn(const wire::SiteRecord& record) { wire::raise(highest_, record); }
 
 void Survey::ask_afresh(Callback<Answers> done, Nanos patience) {
-  for (auto& [node, line] : lines_) line.is_responsive = true;
+  for (auto& [node, line] : lines_) {
+    line.is_responsive = true;
+    if (is_order_) line.owes_answer = false;  // An order that still waits holds up no status.
+  }
   const Nanos to_connect = patience + patience / kHandshakesPerPatience * std::ssize(lines_);
   ask({}, to_connect, [this, patience, done = std::move(done)](const Answers&) mutable {
     ask({}, patience, std::move(done));

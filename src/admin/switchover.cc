@@ -16,6 +16,8 @@ constexpr Nanos kBacklogPoll = 1s;
 constexpr Nanos kDrainPoll = 10ms;
 constexpr Nanos kDrainLimit = 20s;  // Writes resume if the last of them has not crossed by then.
 constexpr Nanos kPatience = 1s;
+constexpr Nanos kTimeToStart = 10s;
+constexpr Nanos kStartPoll = 250ms;
 constexpr const char* kCancellationKey = "switchover-cancelled";  // Only its revision counts.
 
 // A shard that the config lacks would go on writing.
@@ -419,20 +421,32 @@ void Switchover::resume_unless_promoted(const Status& outcome,
     if (standby.role == wire::Role::kSource && standby.epoch.number() >= source.epoch.number()) {
       return finish(fail("site {} is already the source: run the switchover to its end", site_));
     }
+    give_up_at_ = env_.clock.steady() + kTimeToStart;
     resume_writes(outcome);
   });
 }
 
+// A node answers the order only once all its shards have started, so its status must tell why one
+// has not. A shard that was being opened has missed the order.
 void Switchover::resume_writes(Status outcome) {
-  give_order(
-      source_, config_, old_site_, resumption_, [this, outcome](const Result<SiteStatus>& source) {
-        if (!source) return finish(std::unexpected(source.error()));
-        if (source->is_serving)
-          events_.on_step(fmt::format("Site {} takes writes again", old_site_));
-        if (source->is_serving) return finish(outcome);
-        finish(fail("{}not every shard of {} takes writes yet{}",
-                    outcome ? "" : outcome.error().message + "\n", old_site_, causes_of(*source)));
-      });
+  auto judge = [this, outcome](const Answers& answers) {
+    const SiteStatus source = summarize(config_, old_site_, answers);
+    if (source.is_serving) {
+      events_.on_step(fmt::format("Site {} takes writes again", old_site_));
+      return finish(outcome);
+    }
+    if ((is_any_starting(answers) || source.quiesced_shards > 0) &&
+        env_.clock.steady() < give_up_at_) {
+      timer_ = env_.loop.timer([this, outcome] { resume_writes(outcome); });
+      return timer_->set(kStartPoll);
+    }
+    finish(fail("{}not every shard of {} takes writes yet{}",
+                outcome ? "" : outcome.error().message + "\n", old_site_, causes_of(source)));
+  };
+  source_.ask(resumption_, kPatience, [this, judge](const Answers& answers) {
+    if (const Status obeyed = check_none_refuses(answers); !obeyed) return finish(obeyed);
+    answers.silent.empty() ? judge(answers) : source_.ask_afresh(judge);
+  });
 }
 
 void Switchover::again(Nanos delay, void (Switchover::*step)()) {

@@ -228,5 +228,18 @@ TEST_F(StalledSwitchover, StopsNothingUnlessEverySourceNodeCouldStartAgain) {
   EXPECT_TRUE(cluster.fresh_status("east").is_serving);
 }
 
+TEST_F(StalledSwitchover, ACancellationNamesAShardThatCannotStart) {
+  admin::proto::Request order;
+  order.set_quiesce(true);
+  ASSERT_OK(cluster.desk().order("east", order));
+  cut_power(cluster, "west");
+  cut_power(cluster, "east");
+  for (const char* node : {"east-0", "east-1"}) cluster.hosts().start(node);
+  cluster.run_for(3s);
+  admin::Switchover cancellation = make(west, "west");
+  cancellation.cancel();
+  EXPECT_THAT(await_error(), HasSubstr("tidemark confirm"));
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
