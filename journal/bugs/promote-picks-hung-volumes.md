@@ -15,3 +15,5 @@ No test covers the checkpoint's limit.
 
 **What is left.** A device that hangs while nothing is to be written to it, or for less than those times before the promotion, goes unseen.
 In the tester's script `promote` took 30 s to return, which is its patience with a node; presumably the hung one did not answer.
+A frozen file system still answers reads and syncs, so only a write to each volume could tell, outside the journal and in every promotion. That was not built.
+`test_no_shard_is_promoted_on_an_idle_device_that_hangs` is expected to fail.

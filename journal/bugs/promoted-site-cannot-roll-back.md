@@ -15,3 +15,6 @@ of the manual.
 **Left.** With `target_copies = 1`, or once a rejoin has begun, it still needs the other site's commit.
 
 **Test.** `RollbackOverlap.APromotedSiteNeedsNoRejoinAndItsUndoOutlastsOne`.
+
+**Considered for one copy,** and not built: the owner could keep the undo itself. But such a source does not record the rejoin, so it cannot tell a lost site from a standby behind a dead link.
+Beside a standby, no data may move until that knows of the rollback, or a stand-in could ship half of it as whole. `test_a_promoted_site_with_one_copy_rolls_back` is expected to fail.
