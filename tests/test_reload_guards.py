@@ -6,7 +6,8 @@ import shutil
 
 from drills import next_point, write_and_replicate
 from harness import Lab, run, wait_until
-from steps import HISTORY, LOCAL_COPIES, MAIL, edit, remove_table, small_lab, without_database
+from steps import (BLOCK, HISTORY, LOCAL_COPIES, MAIL, comes_true, edit, remove_table, small_lab,
+                   without_database)
 
 BOX = '\n[[shards.{}.volumes]]\nname = "box"\nsize = "2MiB"\n'
 
@@ -165,3 +166,17 @@ def test_a_shard_that_is_removed_without_the_link_leaves_current_files(lab: Lab)
     remove_table(lab, "shards.mbx001")
     wait_until(lambda: lab.tidemark("reload", site="east", yes=True), "the client to be gone")
     assert file.read_bytes().startswith(MAIL)
+
+
+def test_a_stopped_host_is_not_removed_with_stale_files(lab: Lab) -> None:
+    small_lab(lab, hosts=2, set="replication.target_copies=1")
+    file = lab.volume_file("east-1", "mbx001", "db001.data")
+    lab.isolate_source()
+    lab.connect("east", "db001.data").pwrite(MAIL, 0)
+    lab.stop("east-1")
+    without_database(lab, "db001")
+    remove_table(lab, "shards.mbx001")
+    remove_table(lab, "nodes.east-1")
+    if comes_true(lambda: not lab.tidemark("reload", site="east", yes=True, check=False).returncode,
+                  15):
+        assert file.read_bytes()[:BLOCK] == MAIL

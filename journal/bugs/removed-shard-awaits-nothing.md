@@ -13,6 +13,20 @@ And the shard's adopted file lacked most of its answered writes.
 
 **Cost.** Removing part of a database needs the link. Removing a shard that serves takes some seconds.
 
-**Left.** A host that is stopped with a backlog, and then removed, keeps those writes only in its journal.
-
 **Test.** `test_a_shard_is_removed_only_once_its_last_writes_are_in_both_sites`.
+
+## A shard that does not serve (N104)
+
+**How it showed.** A host was stopped with the link down, and removed as the manual says. Its last writes stayed in its journal, which nothing opens again.
+
+**Fix.** A clean stop applies the journal after the seal, through the backlog as a full journal would. A crash cannot, so the shard's note in etcd says whether
+its files lag. `reload` refuses to remove such a shard, unless it gets `--without-last-writes`.
+
+**Rejected.** Applying the journal when a removed node next starts: its adopted files may have another use by then.
+
+**Cost.** A stop takes up to 5 s longer. A shard that falls idle writes its note once more. Removing a host that died under load needs the new option.
+
+**What the note cannot tell.** A node of 0.2.0 does not set it. Nor does a shard that crashes within one interval of notes (0.1 s, or 15 ms for each shard of the group)
+after its first write in a while, or while etcd is down.
+
+**Tests.** `RemovedFiles.*`, `test_a_stopped_host_is_not_removed_with_stale_files`.

@@ -43,8 +43,14 @@ std::set<std::string> starting_shards(const Answers& answers, bool only_if_held_
 
 class Reload {
  public:
-  Reload(Desk& desk, const config::Document& file, ReloadOptions options)
-      : desk_(desk), file_(file), config_(desk.config()), options_(options), lines_(desk.env()) {}
+  Reload(Desk& desk, const config::Document& file, ReadLaggingFiles read_lagging_files,
+         ReloadOptions options)
+      : desk_(desk),
+        file_(file),
+        config_(desk.config()),
+        read_lagging_files_(read_lagging_files),
+        options_(options),
+        lines_(desk.env()) {}
 
   Status run(const std::function<env::Etcd&(const std::string&)>& etcd_of) {
     TRY(unchanged(find_source()));
@@ -52,6 +58,7 @@ class Reload {
     TRY(unchanged(read_present(etcd)));
     TRY(unchanged(rehearse()));
     TRY(unchanged(group::check_fits_etcd(next_edition())));
+    TRY(unchanged(check_idle_shards_files(etcd)));
     describe();
     if (options_.is_dry_run) return {};
     if (!removals_.empty() && !options_.may_remove) {
@@ -324,11 +331,42 @@ class Reload {
     return running;
   }
 
+  Status check_idle_shards_files(env::Etcd& etcd) {
+    if (!is_a_fresh_removal()) return {};
+    const auto running = running_of_removed(before_.at(source_));
+    std::set<std::string> idle;
+    for (const auto& [node, reply] : rehearsed_) {
+      for (const std::string& shard : reply.changes().removed_shards()) {
+        if (!running.contains(shard)) idle.insert(shard);
+      }
+    }
+    if (idle.empty()) return {};
+    const auto lagging = desk_.await<Result<NodeOfShard>>([&](auto done) {
+      wire::read_through_stall<NodeOfShard>(
+          std::bind_front(read_lagging_files_, std::ref(etcd), epoch_), std::move(done));
+    });
+    TRY(lagging);
+    for (const auto& [shard, node] : *lagging) {
+      if (!idle.contains(shard)) continue;
+      if (!options_.leaves_stale_files) {
+        return fail(
+            "the last writes of shard {} are only in its journal on {}, and would never reach its "
+            "files. Start that node, and stop it again once the shard serves. To give them up, add "
+            "--without-last-writes",
+            shard, node);
+      }
+      removals_.insert(
+          fmt::format("leave the files of shard {} on {} without its last writes", shard, node));
+    }
+    return {};
+  }
+
   // Nothing opens the journal of a shard that is removed. With no link, it applies that by itself
   // once it is some cuts behind.
   Status await_current_files() {
     if (running_of_removed(before_.at(source_)).empty()) return {};
-    const auto closed = running_of_removed(desk_.ask(source_));
+    auto closed = running_of_removed(desk_.ask(source_));
+    closed.merge(running_of_removed(before_.at(source_)));
     return await(source_, "bring the removed shards' files up to date",
                  [&](const Answers& answers) {
                    auto now = running_of_removed(answers);
@@ -501,6 +539,7 @@ class Reload {
   Desk& desk_;
   const config::Document& file_;
   const config::Config& config_;
+  ReadLaggingFiles read_lagging_files_;
   ReloadOptions options_;
   group::Lines lines_;
   group::Lines rehearsal_lines_{desk_.env()};  // They stay open, which shows that this still runs.
@@ -525,10 +564,12 @@ class Reload {
 
 Status reload(Desk& desk, const config::Document& file,
               const std::function<env::Etcd&(const std::string&)>& etcd_of,
-              const ReloadOptions& options) {
-  Reload attempt(desk, file, options);
+              ReadLaggingFiles read_lagging_files, const ReloadOptions& options) {
+  Reload attempt(desk, file, read_lagging_files, options);
   const Status outcome = attempt.run(etcd_of);
-  return attempt.has_lost_to_the_first() ? Reload(desk, file, options).run(etcd_of) : outcome;
+  return attempt.has_lost_to_the_first()
+             ? Reload(desk, file, read_lagging_files, options).run(etcd_of)
+             : outcome;
 }
 
 }  // namespace tidemark::admin

@@ -15,13 +15,18 @@ struct ReloadPlan {
 
 struct ReloadOptions {
   bool may_remove = false;
+  bool leaves_stale_files = false;  // A shard may go though its files lack answered writes.
   bool is_dry_run = false;
   std::optional<ReloadPlan>* plan = nullptr;  // Gets it, once the nodes have checked the file.
 };
 
+// As mirror::read_lagging_files.
+using NodeOfShard = std::map<std::string, std::string>;
+using ReadLaggingFiles = void (*)(env::Etcd&, std::uint64_t epoch, Callback<Result<NodeOfShard>>);
+
 // The desk has the file's config. `etcd_of` gives a site's etcd.
 Status reload(Desk& desk, const config::Document& file,
               const std::function<env::Etcd&(const std::string& site)>& etcd_of,
-              const ReloadOptions& options);
+              ReadLaggingFiles read_lagging_files, const ReloadOptions& options);
 
 }  // namespace tidemark::admin

@@ -10,6 +10,21 @@ constexpr Nanos kJournalWait = 1ms;
 constexpr int kIntervalsBetweenReads = 10;  // While idle, to notice that etcd has lost the note.
 }  // namespace
 
+void read_lagging_files(env::Etcd& etcd, std::uint64_t epoch,
+                        Callback<Result<std::map<std::string, std::string>>> done) {
+  const std::string prefix = note_key_of("");
+  etcd.get_prefix(prefix, [=, done = std::move(done)](const auto& entries) mutable {
+    if (!entries) return done(std::unexpected(entries.error()));
+    std::map<std::string, std::string> lagging;
+    for (const auto& [key, entry] : *entries) {
+      const auto note = wire::unpack<proto::StoredNote>(entry.value);
+      if (!note || note->epoch() != epoch || !note->files_lag()) continue;
+      lagging[key.substr(prefix.size())] = note->node();
+    }
+    done(std::move(lagging));
+  });
+}
+
 EtcdNote::EtcdNote(env::Env env, store::Store& store, std::string shard, std::uint64_t epoch,
                    Writer writer, Callback<> on_change)
     : env_(env),
@@ -70,12 +85,25 @@ proto::StoredNote EtcdNote::note_now() const {
   note.set_node(writer_.node);
   note.set_host(writer_.host);
   *note.mutable_position() = ship::to_wire(store_.position(reached_()));
+  note.set_files_lag(do_files_lag());
   return note;
+}
+
+bool EtcdNote::do_files_lag() const {
+  if (began_blank_ && reached_() == run_begin_) return false;
+  return store_.applied() < reached_() || store_.staged_bytes() != 0;
+}
+
+bool EtcdNote::hurry() {
+  if (!knows_this_run_ || is_noted() || word_ == Word::kLacks || !problem().empty()) return false;
+  if (!is_busy_) timer_->set(0ns);
+  return true;
 }
 
 bool EtcdNote::is_noted() const {
   return knows_this_run_ && word_ == Word::kHolds &&
-         Lsn{key_.value().position().lsn()} == reached_();
+         Lsn{key_.value().position().lsn()} == reached_() &&
+         key_.value().files_lag() == do_files_lag();
 }
 
 void EtcdNote::note_the_end() {

@@ -13,6 +13,10 @@ inline wire::Register<proto::StoredNote> note_key(env::Env env, const std::strin
   return {env.etcd, note_key_of(shard), kStoredNoteFormat};
 }
 
+// The shards whose last note of `epoch` says that their files lack answered writes, with its node.
+void read_lagging_files(env::Etcd& etcd, std::uint64_t epoch,
+                        Callback<Result<std::map<std::string, std::string>>> done);
+
 class EtcdNote {
  public:
   struct Writer {
@@ -34,12 +38,15 @@ class EtcdNote {
   bool knows_this_run() const { return knows_this_run_; }
   // Notes the present position now. That goes on after this object is destroyed.
   void note_the_end();
+  // Skips the interval. False once the note is current, or if etcd cannot be given it.
+  bool hurry();
 
  private:
   void step();
   void on_answer();
   proto::StoredNote note_now() const;
   bool is_noted() const;
+  bool do_files_lag() const;
 
   env::Env env_;
   store::Store& store_;
@@ -52,6 +59,7 @@ class EtcdNote {
   Nanos interval_{};
   std::function<Lsn()> reached_;
   std::optional<Lsn> run_begin_;  // The end of this run's first record.
+  bool began_blank_ = store_.head() == Lsn{};
   bool knows_this_run_ = false;
   bool is_busy_ = false;
   Nanos next_read_{};

@@ -17,6 +17,8 @@ namespace {
 constexpr Nanos kEtcdIntervalPerShard = 15ms;       // Bounds etcd's load.
 constexpr std::uint64_t kTailJournalsPerNode = 64;  // At each of its neighbours.
 constexpr Nanos kShortestNoteInterval = 100ms;
+constexpr Nanos kStopTick = 5ms;
+constexpr Nanos kLongestUpdateOfFiles = 5s;
 constexpr Nanos kNoteGapMirrored = 250ms;  // The tails say more, unless etcd forgets them.
 
 Nanos etcd_interval(const config::Config& config, Nanos shortest) {
@@ -347,7 +349,23 @@ void Primary::shut_down(Callback<> done) {
     close(reason);
     return env_.loop.post(std::move(done));
   }
-  seal(mirror::Custody::STOP, reason, std::move(done));
+  seal(mirror::Custody::STOP, reason, lifetime_.guard([this, done = std::move(done)]() mutable {
+    update_files(env_.clock.steady() + kLongestUpdateOfFiles, std::move(done));
+  }));
+}
+
+// If it gives up, etcd's note goes on saying that the files lag.
+void Primary::update_files(Nanos until, Callback<> done) {
+  stop_timer_ = env_.loop.timer([this, until, done = std::move(done)]() mutable {
+    // A restore may need the volumes at the second copies' cut.
+    const bool may_apply = clearance_ && is_present() && store_.space_wanted() == 0 &&
+                           !site_->interim().feeds_second_copies() && env_.clock.steady() < until;
+    if (may_apply) outbox_->apply_up_to(outbox_->settled());
+    const bool is_applied = store_.applied() == store_.head() && store_.staged_bytes() == 0;
+    if (may_apply && (!is_applied || clearance_->hurry_note())) return stop_timer_->set(kStopTick);
+    env_.loop.post(std::move(done));
+  });
+  stop_timer_->set(0ns);
 }
 
 void Primary::seal(mirror::Custody::Cause cause, const Error& reason, Callback<> done) {

@@ -63,7 +63,8 @@ class Primary {
   void pause_shipping(Callback<> done);
   void resume_shipping();
   bool is_paused() const { return is_paused_; }
-  // Stops serving, and seals the shard so that another node can stand in for it.
+  // Stops serving, and seals the shard so that another node can stand in for it. Then it applies
+  // its journal, as the shard may be removed before it runs again.
   void shut_down(Callback<> done);
   // Why a handover would now fail or be slow. Empty if it would not. Ask only while it serves.
   std::string obstacle_to_handover() const;
@@ -91,6 +92,7 @@ class Primary {
   mirror::proto::Bequest bequest() const;
   std::unique_ptr<mirror::Title> ask_for_title(Callback<> on_clear);
   void seal(mirror::Custody::Cause cause, const Error& reason, Callback<> done);
+  void update_files(Nanos until, Callback<> done);
   void describe_handover(admin::proto::ShardStatus& status) const;
   void serve();
   void set_present(bool is_present);
@@ -130,6 +132,7 @@ class Primary {
   bool is_handing_over_ = false;
   bool is_just_promoted_ = false;  // Until it has a guard.
   std::shared_ptr<Frontend> frontend_;
+  std::unique_ptr<env::Timer> stop_timer_;
   Lifetime lifetime_;
 };
 

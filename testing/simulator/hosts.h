@@ -36,7 +36,8 @@ class Hosts {
   const config::Config& any_earlier_file(fake::Random& random) const {
     return random.pick(files_).document.config;
   }
-  Status reload(admin::Desk& desk, admin::ReloadOptions options = {.may_remove = true});
+  Status reload(admin::Desk& desk,
+                admin::ReloadOptions options = {.may_remove = true, .leaves_stale_files = true});
   // As Files::hand, with the operator's file or another.
   Status hand(const std::string& name);
   Status hand(const std::string& name, config::Config file);

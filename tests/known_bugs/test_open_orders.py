@@ -4,7 +4,7 @@ import time
 
 from expected import may_show, promise
 from harness import Lab
-from steps import BLOCK, MAIL, comes_true, remove_table, small_lab, without_database
+from steps import BLOCK, MAIL, comes_true, small_lab
 
 
 @may_show("K19: on a backup of etcd, a node that only slept repeats a promotion.")
@@ -26,19 +26,3 @@ def test_a_node_that_slept_repeats_no_promotion_on_a_backup_of_etcd(lab: Lab) ->
         found = lab.connect("west", "db000.data").pread(BLOCK, 0)
         with promise():
             assert found == MAIL
-
-
-@may_show("N104: a host that is stopped with a backlog, and removed, leaves stale files.")
-def test_a_stopped_host_is_not_removed_with_stale_files(lab: Lab) -> None:
-    small_lab(lab, hosts=2, set="replication.target_copies=1")
-    file = lab.volume_file("east-1", "mbx001", "db001.data")
-    lab.isolate_source()
-    lab.connect("east", "db001.data").pwrite(MAIL, 0)
-    lab.stop("east-1")
-    without_database(lab, "db001")
-    remove_table(lab, "shards.mbx001")
-    remove_table(lab, "nodes.east-1")
-    if comes_true(lambda: not lab.tidemark("reload", site="east", yes=True, check=False).returncode,
-                  15):
-        with promise():
-            assert file.read_bytes()[:BLOCK] == MAIL

@@ -19,10 +19,10 @@ class RemovedNode : public testing::Test {
     group_->stop_writes();
     old_file_ = group_->file;
   }
-  void give_its_volume_away(bool removes_the_node) {
+  void give_its_volume_away(bool removes_the_node, bool is_cut_off = false) {
     group_->file.shards.erase("s3");
     if (removes_the_node) group_->file.nodes.erase("east-3");
-    ASSERT_OK(group_->reload({.may_remove = true}));
+    ASSERT_OK(group_->reload({.may_remove = true, .leaves_stale_files = is_cut_off}));
     group_->file.shards.at("s0").volumes.push_back({"s3.data", kMiB, "s3"});
     ASSERT_OK(group_->reload());
   }
@@ -95,7 +95,7 @@ TEST_F(RemovedNode, OneThatWasCutOffEndsItsClientsOnceItHears) {
     group_->world.network().isolate("east-3");
     group_->world.etcd("east").faults().unreachable_from.insert("east-3");
     group_->world.run_for(10s);
-    give_its_volume_away(removes_the_node);
+    give_its_volume_away(removes_the_node, true);
     group_->world.network().heal_all();
     group_->world.etcd("east").faults() = {};
     group_->world.run_for(10s);
