@@ -7,6 +7,12 @@
 
 **Cause.** The first copy goes through the journal, and waits for the link's backlog. The local copy follows that journal.
 
-**Fix.** In part: the plan now names a volume that the local copy does not have whole. The content is still on one disk until then, which is [open](open.md).
+**Fix.** The owner compares such a volume with its local copy, and sends what differs inside the site (`mirror/head_start.h`). A piece that a write has changed
+since it was read is left to a further pass, so the copy stays exact and no record waits. The plan of a restore names a volume whose first copy had not ended.
 
-**Tests.** `RestoreFromCopies.TheLocalCopyGivesAVolumeWhoseFirstCopyHasNotCrossed` checks the plan. The check of the content is `test_a_local_copy_need_not_wait_for_the_link`, expected to fail.
+**Rejected.** Letting the first copy ignore the link: its backlog would hold every database's recovery point. An ordinary comparison: until it ends, the copy
+is of no use for the shard's other volumes either.
+
+**Cost.** The volume is read, and written to the local copy, twice. It is on one disk for as long as a copy inside the site takes.
+
+**Tests.** `RestoreFromCopies.TheLocalCopyHasAllOfAnAdoptedVolumeBeforeTheStandby`, `test_a_local_copy_need_not_wait_for_the_link`.

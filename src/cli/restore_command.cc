@@ -83,7 +83,8 @@ void describe(const restore::ShardPlan& shard, Nanos now) {
   if (!shard.half_copied.empty()) {
     fmt::print(
         "But it has no whole image of {}. If a first copy was under way, what that had not reached "
-        "is lost, and reads as zeroes. If it was catching up, that part is older than the rest.\n",
+        "may be lost, and read as zeroes. If it was catching up, that part is older than the "
+        "rest.\n",
         fmt::join(shard.half_copied, ", "));
   }
   for (const auto& [node, written] : shard.drills_at_risk) {

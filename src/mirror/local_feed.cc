@@ -9,6 +9,7 @@ namespace {
 
 constexpr std::uint64_t kBatchBytes = 256 * kKiB;
 constexpr std::uint64_t kMaxBytesInFlight = 8 * kMiB;
+constexpr std::uint64_t kMaxHeadStartInFlight = 2 * kMiB;  // Records queue behind it.
 constexpr std::uint64_t kMaxBatchesInFlight = 512;
 constexpr Nanos kTrickleDelay = 50ms;  // Each batch costs the copy's disk a flush.
 constexpr Nanos kLongestCurrentLag = 2s;
@@ -30,6 +31,7 @@ LocalFeed::LocalFeed(env::Env env, ship::Outbox& outbox, ship::Terms terms, Aim 
     : env_(env),
       outbox_(outbox),
       volumes_(terms.volumes),
+      in_first_copy_(in_first_copy(terms)),
       epoch_(terms.epoch.number()),
       aim_(std::move(aim)),
       events_(std::move(events)),
@@ -52,6 +54,7 @@ void LocalFeed::on_close(const Error& error) {
   if (sent_) carry_until_ = std::max(carry_until_, std::min(position(), store_.head()));
   sent_.reset();
   catch_up_.reset();
+  head_start_.reset();
   reads_.clear();
   in_flight_.clear();
   bytes_in_flight_ = taken_ = 0;
@@ -72,9 +75,18 @@ void LocalFeed::on_message(ship::proto::ToSource message) {
   if (message.has_digests() && catch_up_) {
     return catch_up_->on_digests(std::move(*message.mutable_digests()));
   }
+  if (message.has_digests() && head_start_) {
+    return head_start_->on_digests(std::move(*message.mutable_digests()));
+  }
   if (!message.has_ack()) return line_.hang_up({"its copy sent something unexpected"});
   last_ack_ = std::move(*message.mutable_ack());
   on_ack();
+}
+
+void LocalFeed::ask_digests(const ship::proto::DigestRequest& request) {
+  ship::proto::ToStandby message;
+  *message.mutable_digest_request() = request;
+  line_.send(wire::pack(message));
 }
 
 void LocalFeed::begin_comparison() {
@@ -84,19 +96,15 @@ void LocalFeed::begin_comparison() {
   sent_->clear_newest();
   sent_->clear_diverged_epoch();
   *sent_->mutable_exact() = ship::to_wire(store_.position(outbox_.settled()));
-  auto ask = [this](const ship::proto::DigestRequest& request) {
-    ship::proto::ToStandby message;
-    *message.mutable_digest_request() = request;
-    line_.send(wire::pack(message));
-  };
   auto on_compared = [this](const Status& compared) {
     // It must not be destroyed inside its own call.
     env_.loop.post(
         channel_.guard([this, compared] { compared ? pump() : line_.hang_up(compared.error()); }));
   };
-  catch_up_ =
-      std::make_unique<ship::CatchUp>(env_.loop, ship::Original(store_), volumes_, std::nullopt,
-                                      ship::CatchUp::Events{ask, on_compared, &store_.blocks()});
+  catch_up_ = std::make_unique<ship::CatchUp>(
+      env_.loop, ship::Original(store_), volumes_, std::nullopt,
+      ship::CatchUp::Events{std::bind_front(&LocalFeed::ask_digests, this), on_compared,
+                            &store_.blocks()});
 }
 
 Status LocalFeed::begin_channel(const ship::proto::Progress& held) {
@@ -116,7 +124,13 @@ Status LocalFeed::begin_channel(const ship::proto::Progress& held) {
   sent_ = held;
   sent_->set_channel(env_.loop.random() | 1U);
   sent_->clear_partial();
-  if (!is_whole(held) || position() < store_.tail()) begin_comparison();
+  if (!is_whole(held) || position() < store_.tail()) {
+    begin_comparison();
+  } else if (!in_first_copy_.empty()) {
+    head_start_.emplace(
+        env_.loop, store_, in_first_copy_,
+        HeadStart::Events{std::bind_front(&LocalFeed::ask_digests, this), [this] { pump_soon(); }});
+  }
   needs_from_ = position();
   return {};
 }
@@ -196,6 +210,14 @@ void LocalFeed::pump() {
   }
   if (wanted > position() && !trickle_timer_->is_set()) trickle_timer_->set(kTrickleDelay);
   while (catch_up_ && catch_up_->has_content() && has_room_for_a_body()) send_differences();
+  if (head_start_ && has_room_for_a_body() && bytes_in_flight_ < kMaxHeadStartInFlight &&
+      !is_unwell()) {
+    if (auto content = head_start_->take(answerable)) send_content(std::move(*content));
+  }
+}
+
+void LocalFeed::pump_soon() {
+  env_.loop.post(channel_.guard([this] { pump(); }));
 }
 
 ship::proto::ToStandby LocalFeed::next_batch() {
@@ -209,7 +231,7 @@ void LocalFeed::send(env::Message message) {
   in_flight_.push_back({position(), message.body.size()});
   bytes_in_flight_ += message.body.size();
   line_.send(std::move(message));
-  env_.loop.post(channel_.guard([this] { pump(); }));
+  pump_soon();
 }
 
 // Such a batch may overtake records that are being read, and claim them. That counts for nothing,
@@ -218,11 +240,14 @@ void LocalFeed::send_differences() {
   reads_.push_back(store_.head());
   catch_up_->read([this](Result<ship::Content> content) {
     reads_.pop_front();
-    if (!content) return line_.hang_up(content.error());
-    ship::proto::ToStandby head = next_batch();
-    for (const auto& piece : content->pieces) ship::add_piece(*head.mutable_batch(), piece);
-    send(wire::pack(head, std::move(content->data)));
+    content ? send_content(std::move(*content)) : line_.hang_up(content.error());
   });
+}
+
+void LocalFeed::send_content(ship::Content content) {
+  ship::proto::ToStandby head = next_batch();
+  for (const auto& piece : content.pieces) ship::add_piece(*head.mutable_batch(), piece);
+  send(wire::pack(head, std::move(content.data)));
 }
 
 void LocalFeed::send_up_to(Lsn to, const cut::CompleteCut* cut,

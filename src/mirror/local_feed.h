@@ -13,6 +13,7 @@
 
 #include <deque>
 
+#include "mirror/head_start.h"
 #include "mirror/held_tail.h"
 #include "ship/catch_up.h"
 #include "ship/sender.h"
@@ -71,7 +72,10 @@ class LocalFeed {
   bool has_room_for_a_body() const;
   void time_the_copy();
   void send_up_to(Lsn to, const cut::CompleteCut* cut, const std::optional<HeldTail>& tail);
+  void ask_digests(const ship::proto::DigestRequest& request);
   void send_differences();
+  void send_content(ship::Content content);
+  void pump_soon();
   ship::proto::ToStandby next_batch();
   void send(env::Message message);
   Lsn position() const { return Lsn{sent_->exact().lsn()}; }
@@ -80,6 +84,7 @@ class LocalFeed {
   ship::Outbox& outbox_;
   store::Store& store_ = outbox_.store();
   ship::VolumeSizes volumes_;
+  ship::VolumeSizes in_first_copy_;
   std::uint64_t epoch_;
   Aim aim_;
   Events events_;
@@ -88,6 +93,7 @@ class LocalFeed {
   std::optional<ship::proto::Ack> last_ack_;
   std::optional<ship::proto::Progress> sent_;  // On this channel, once the copy has answered.
   std::unique_ptr<ship::CatchUp> catch_up_;
+  std::optional<HeadStart> head_start_;  // On a channel that has no comparison.
   std::deque<Lsn> reads_;  // The head when each of its open reads began. Later records follow it.
   Lsn needs_from_{};
   Lsn exact_from_{};   // What a comparison has sent may be as new as this.

@@ -1,25 +1,10 @@
 """Open bugs of volumes that are added, or that lie in two shards."""
 
-import os
 import tomllib
 
 from expected import promise, shows
-from harness import Lab, wait_until
-from steps import LOCAL_COPIES, comes_true, fetch, small_lab, start_with_port
-from test_folders import SIZE, adopt
-
-
-@shows("N109: a local copy gets an adopted volume that is added only as fast as the link.")
-def test_a_local_copy_need_not_wait_for_the_link(lab: Lab) -> None:
-    small_lab(lab, set=LOCAL_COPIES)
-    lab.tidemark("limit", "100kB/s", site="east")
-    (lab.scratch / "archive").write_bytes(archive := os.urandom(SIZE))
-    adopt(lab, "mbx000", "archive", "east-0", lab.scratch / "archive")
-    lab.tidemark("reload", site="east")
-    copy = lab.volume_file("east-1", "mbx000", "archive")
-    wait_until(copy.exists, "the local copy's file")
-    with promise():
-        assert comes_true(lambda: copy.read_bytes()[:SIZE // 2] == archive[:SIZE // 2], 10)
+from harness import Lab
+from steps import comes_true, fetch, small_lab, start_with_port
 
 
 @shows("N113: a failover parts a database's shards, and status still calls it served.")

@@ -104,6 +104,34 @@ TEST_F(RestoreFromCopies, TheLocalCopyGivesAVolumeWhoseFirstCopyHasNotCrossed) {
   EXPECT_TRUE(far_in == mail);
 }
 
+TEST_F(RestoreFromCopies, TheLocalCopyHasAllOfAnAdoptedVolumeBeforeTheStandby) {
+  start_all();
+  adopt_an_archive();
+  const auto file_on_the_owner = [this] {
+    Bytes all(4 * kMiB, '\0');
+    group.machine("east-0").disk().peek("/archive")->read(0, all);
+    return all;
+  };
+  Bytes expected = file_on_the_owner();
+  for (const auto& [name, node] : group.file.nodes) ASSERT_OK(group.hand(name, false));
+  std::shared_ptr<nbd::Export> archive;
+  ASSERT_TRUE(group.world.run_until([&] {
+    archive = group.host("east-0").open("archive").value_or(nullptr);
+    return archive != nullptr;
+  }));
+  for (int write = 0; write < 400; ++write) {
+    const std::uint64_t offset = group.world.random().next() % (4 * kMiB - 4);
+    archive->write(offset, "mail", false, [](const Status&) {});
+    expected.replace(offset, 4, "mail");
+    run_for(2ms);
+  }
+  archive.reset();
+  run_for(3s);
+  replace_the_owner();
+  ASSERT_OK(restore());
+  EXPECT_TRUE(file_on_the_owner() == expected);
+}
+
 TEST_F(RestoreFromCopies, TheLocalCopyGivesAVolumeThatTheStandbyNeverHeardOf) {
   group.file.mirrors = config::Mirrors::kOff;
   start_all();
