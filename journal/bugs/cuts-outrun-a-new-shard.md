@@ -14,6 +14,18 @@ A volume that joins an old shard was safe: a copy refuses a layout that its conf
 
 **Cost.** Such a shard ships a second or two later. A node of 0.2.0 does not check.
 
-**What is left.** A source node that missed the reload ships on its stored config until it has polled.
-
 **Test.** `NewShard.NoCommitComesBeforeTheConfigThatHasIt`.
+
+## A host that missed the reload (N110)
+
+**Found** by reading. Such a host takes writes that depend on the new shard's, and ships them with its old hello until it has polled.
+
+**Fix.** The new shard refuses a database's volumes until the owners of its other shards run on the config (`node/debut.h`). It stores that they do, so it waits only once.
+
+**Rejected.** Refusing the reload while such a host is silent: the host may as well be lost just after the rehearsal.
+
+**Cost.** While that host is away, the new volume is refused, as is the rest of its database.
+
+**What is left, by reading.** A stand-in greets by its leader's config. So the owner must take the config and a write, and die, before a leader that missed the reload has read etcd, which it does every second.
+
+**Tests.** `NewKin.*`.

@@ -492,7 +492,15 @@ class Reload {
     TRY(await(site, "recover from the reload", [&](const Answers& answers) {
       has_new_epoch = answers.highest.epoch().number() > epoch_;
       const SiteStatus status = summarize(config_, site, answers);
-      auto is_reloading = [](const auto& entry) { return entry.second.is_reloading(); };
+      auto is_about_to_open = [&](const proto::ShardStatus& shard) {
+        return std::ranges::any_of(shard.awaited_shards(), [&](const std::string& kin) {
+          return status.serving_shards.contains(kin);
+        });
+      };
+      auto is_reloading = [&](const auto& entry) {
+        return entry.second.is_reloading() ||
+               std::ranges::any_of(entry.second.shards(), is_about_to_open);
+      };
       return has_new_epoch || (std::ranges::none_of(answers.nodes, is_reloading) &&
                                std::ranges::includes(held_up, starting_shards(answers, false)) &&
                                status.is_promotable >= before.is_promotable &&

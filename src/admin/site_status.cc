@@ -110,8 +110,9 @@ void note_problems(const std::string& site, const Answers& answers, Problems& al
       problems.add(node,
                    {shard.space_wanted_bytes() != 0 ? kDiskFull : kMachineSick, shard.sickness()});
       for (const std::string& partner : shard.awaited_shards()) {
-        problems.add(shard.name(), {kHandover, "has moved, and the databases that it shares with " +
-                                                   partner + " wait for that shard to serve"});
+        problems.add(shard.name(),
+                     {kHandover, "is new or has moved, and the databases that it shares with " +
+                                     partner + " wait for that shard to serve"});
       }
       for (const Problem& problem : block_problems(shard)) problems.add(node, problem);
       if (shard.phase() == Shard::QUIESCED) {

@@ -145,6 +145,7 @@ SourceSite::SourceSite(env::Env env, const config::Config& config, const config:
     : env_(env),
       config_(config),
       node_(node),
+      keeper_(keeper),
       host_(host_of(keeper.seat())),
       epoch_(record.epoch()),
       confirmation_(env, config, keeper, epoch_.number(),

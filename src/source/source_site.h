@@ -34,6 +34,7 @@ class SourceSite {
 
   const config::Config& config() const { return config_; }
   const config::Node& node() const { return node_; }
+  const group::Keeper& keeper() const { return keeper_; }
   // Its address and machine. No two processes have the same at one time.
   const std::string& host() const { return host_; }
   const wire::Epoch& epoch() const { return epoch_; }
@@ -52,6 +53,7 @@ class SourceSite {
   env::Env env_;
   const config::Config& config_;
   const config::Node& node_;
+  const group::Keeper& keeper_;
   std::string host_;
   wire::Epoch epoch_;
   Confirmation confirmation_;
