@@ -13,6 +13,10 @@ comparison has ended and its disputes are [settled](settled-dispute-leaves-copie
 **Cost.** After `trust-volume`, a host that dies is not handed over until then. The comparison needs every copy in reach.
 
 **On a copy that does not serve (N71),** `trust-volume` started no comparison until it did, so a move or a switchover served its content after a clean status.
-Such a copy now asks the source to compare anew, which stores that before it answers. If the source is away, the operator's word stands: nothing else has the data.
+Such a copy now asks the source to compare anew, which stores that before it answers.
 
-**Test.** `test_trusted_volumes.py`.
+That left three ways to serve the copy uncompared, found by reading. A switchover now waits 20 s for the comparison, and then refuses. A promotion prefers
+the standby's other copy, if that holds the cut. A local copy that could not tell its owner is unfit to inherit: the owner must return, or be restored.
+A standby copy never hears that the comparison has ended, so it stays the second choice until it has served.
+
+**Tests.** `test_trusted_volumes.py`, `TrustedCopy.*`.

@@ -181,7 +181,10 @@ auto aptness(const Copy& copy, const std::string& home, const SiteStatus& status
   // heir's journal goes on from the other's.
   const bool has_writes =
       status.role == wire::Role::kDeposed && code_of(*copy.shard) != kSalvageUnready;
-  return std::tuple(!hangs, has_writes ? copy.shard->journaled_bytes() : 0, copy.node == home);
+  const bool was_trusted =
+      status.role == wire::Role::kStandby && copy.shard->blocks().follows_a_trust();
+  return std::tuple(!hangs, !was_trusted, has_writes ? copy.shard->journaled_bytes() : 0,
+                    copy.node == home);
 }
 
 // What becomes of a shard that takes no writes.

@@ -40,6 +40,26 @@ std::map<std::string, std::uint64_t> ends_of_stopped_journals(const Answers& ans
   return ends;
 }
 
+std::set<std::string> uncompared_shards(const Answers& answers) {
+  std::set<std::string> shards;
+  for (const auto& [node, answer] : answers.nodes) {
+    for (const proto::ShardStatus& shard : answer.shards()) {
+      if (shard.phase() == proto::ShardStatus::STARTING ||
+          shard.phase() == proto::ShardStatus::STOPPED)
+        continue;
+      if (shard.blocks().awaits_comparison()) shards.insert(shard.name());
+    }
+  }
+  return shards;
+}
+
+Status may_differ(const std::set<std::string>& shards) {
+  return fail(
+      "the copies of {} may differ, as a volume was trusted. Start every node that has one, settle "
+      "what `tidemark status` calls disputed, and run this again once they have been compared",
+      name_a_few({shards.begin(), shards.end()}));
+}
+
 void read_cancellations(env::Etcd& etcd, Callback<Result<env::Entry>> done) {
   wire::read_through_stall<env::Entry>(
       [&etcd](auto on_read) { etcd.get_latest(kCancellationKey, std::move(on_read)); },
@@ -63,8 +83,10 @@ void Switchover::look(Callback<const SiteStatus&, const SiteStatus&> then) {
   source_.ask_afresh([this, then = std::move(then)](const Answers& old_answers) mutable {
     const auto nodes = std::views::keys(old_answers.nodes);
     source_nodes_ = {nodes.begin(), nodes.end()};
+    uncompared_ = uncompared_shards(old_answers);
     standby_.ask_afresh([this, source = summarize(config_, old_site_, old_answers),
                          then = std::move(then)](const Answers& answers) mutable {
+      uncompared_.merge(uncompared_shards(answers));
       then(source, summarize(config_, site_, answers));
     });
   });
@@ -73,7 +95,7 @@ void Switchover::look(Callback<const SiteStatus&, const SiteStatus&> then) {
 void Switchover::run() {
   epoch_.Clear();
   last_cut_.reset();
-  give_up_at_ = env_.clock.steady() + kDrainLimit;
+  give_up_at_ = compared_by_ = env_.clock.steady() + kDrainLimit;
   await_small_backlog();
 }
 
@@ -119,7 +141,17 @@ void Switchover::await_small_backlog() {
       return finish(fail("site {} cannot be promoted{}", site_, causes_of(standby)));
     }
     if (!cancellations_) return note_cancellations();
-    if (standby.is_promotable && standby.state == State::kStreaming) return prepare(source);
+    if (standby.is_promotable && standby.state == State::kStreaming) {
+      if (uncompared_.empty()) return prepare(source);
+      if (env_.clock.steady() > compared_by_) {
+        const Status refusal = may_differ(uncompared_);
+        return source.quiesced_shards > 0 ? call_off(refusal) : finish(refusal);
+      }
+      events_.on_step(fmt::format("Waiting for the copies of {} to be compared",
+                                  name_a_few({uncompared_.begin(), uncompared_.end()})));
+      return again(kBacklogPoll, &Switchover::await_small_backlog);
+    }
+    compared_by_ = env_.clock.steady() + kDrainLimit;
     if (standby.state != State::kDisconnected) give_up_at_ = env_.clock.steady() + kDrainLimit;
     if (env_.clock.steady() > give_up_at_) {
       return finish(fail("site {} does not reach {}{}", old_site_, site_, causes_of(source)));
@@ -218,6 +250,9 @@ void Switchover::await_last_cut() {
   source_.ask({}, kPatience, [this](const Answers& answers) {
     const SiteStatus source = summarize(config_, old_site_, answers);
     if (source.epoch.number() != epoch_.number()) return follow_later_epoch();
+    if (const auto shards = uncompared_shards(answers); !shards.empty()) {
+      return call_off(may_differ(shards));
+    }
     if (!last_cut_) {
       last_cut_ = source.drained_from_cut;
       stopped_at_ = ends_of_stopped_journals(answers, stop_);

@@ -78,6 +78,8 @@ class Switchover {
   Survey standby_;
   Survey source_;
   std::set<std::string> source_nodes_;  // That answered the last look.
+  std::set<std::string> uncompared_;    // Shards, as of that look.
+  Nanos compared_by_{};
   group::Lines configs_{env_};
   wire::Epoch epoch_;  // That it ends. Blank if it only finishes another run.
   std::uint64_t stop_ = env_.clock.wall().count() | 1;

@@ -111,6 +111,11 @@ std::string FirstComparison::doubt_of_local_copy() const {
   return compared_.is_done() ? "" : "a volume that was trusted is being compared with its copies";
 }
 
+bool FirstComparison::is_awaited() const {
+  const bool receives = copy_.standing().received != nullptr;
+  return loads_ > 0 || (receives ? owes_word_to_source() : follows_a_trust());
+}
+
 void FirstComparison::count_disputed() {
   worker_->compute([&disk = copy_.env.disk,
                     folder = copy_.folder] { return history::count_disputed(disk, folder); },

@@ -18,6 +18,10 @@ class FirstComparison {
   // Also counts what a repair has set aside. A few seconds old, and not zero while copies differ.
   std::size_t disputed_files() const;
   std::string doubt_of_local_copy() const;
+  bool follows_a_trust() const { return !doubt_of_local_copy().empty(); }
+  bool owes_word_to_source() const { return follows_a_trust() && !compared_.source_knows(); }
+  // Once the source has that word, it speaks for all copies.
+  bool is_awaited() const;
   void begin_anew(
       Callback<Status> done);  // As after a trust here. `done` runs once that is durable.
 

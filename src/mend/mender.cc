@@ -128,6 +128,8 @@ void Mender::describe(admin::proto::BlockHealth& health) const {
     health.set_scrub_age_ns(std::max(copy_.env.clock.wall() - *counts.last_scrub, 0ns).count());
   }
   health.set_disputed_files(comparison_.disputed_files());
+  health.set_follows_a_trust(comparison_.follows_a_trust());
+  health.set_awaits_comparison(comparison_.is_awaited());
   for (const Extent& first : copy_.store.blocks().bad({}, 0, 1)) {
     for (const config::Volume& volume : copy_.config.shards.at(copy_.shard).volumes) {
       if (volume_id(volume.name) != first.volume) continue;

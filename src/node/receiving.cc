@@ -420,6 +420,10 @@ mirror::proto::Readiness Receiving::readiness() const {
   const mirror::proto::Bequest known = mirror::sums_for_heir(copy_.layout());
   readiness.set_layout(known.layout());
   *readiness.mutable_volume_sums() = known.volume_sums();
+  if (copy_.disk.mender().has_untold_trust()) {
+    readiness.set_problem(
+        "a volume that was trusted there has yet to be compared with the owner's");
+  }
   if (replica_->is_sick()) readiness.set_problem("its disk is slow, or its processor is starved");
   if (replica_->is_cramped() || store().space_wanted() != 0) {
     readiness.set_problem("its disk has less free space than one journal takes");

@@ -1,0 +1,58 @@
+// A copy that does not serve has taken a file with other content on the operator's word.
+#include "env/whole_file.h"
+#include "node/tests/copies_rig.h"
+
+namespace tidemark::node {
+namespace {
+
+using testing::HasSubstr;
+
+class TrustedCopy : public CopiesRig {
+ protected:
+  void SetUp() override {
+    group.file.shards.at("s0").volumes.push_back({"box", kSize, "box"});
+    start_all();
+    ASSERT_OK(write("east", "box", mail));
+    run_for(10s);
+  }
+  void trust_another_file_on(const std::string& node) {
+    fake::Disk& disk = group.machine(node).disk();
+    ASSERT_OK(env::replace_file(disk, "/data/shards/s0/volumes/box", later));
+    ASSERT_OK(env::replace_file(disk, "/data/shards/s0/trust-volume-box", ""));
+    group.start(node);
+  }
+};
+
+TEST_F(TrustedCopy, HoldsUpASwitchoverUntilItsDisputeIsSettled) {
+  group.stop("west-0");
+  trust_another_file_on("west-0");
+  run_for(1s);
+  ASSERT_THAT(error_of(group.switch_over("west")), HasSubstr("may differ"));
+  EXPECT_TRUE(read("east", "box") == mail);
+  ASSERT_OK(group.machine("east-0").disk().remove("/data/shards/s0/disputed"));
+  ASSERT_OK(group.switch_over("west"));
+  EXPECT_TRUE(read("west", "box") == mail);
+  run_for(5s);
+  EXPECT_OK(group.switch_over("east"));
+}
+
+TEST_F(TrustedCopy, IsNotPromotedInPlaceOfTheOther) {
+  group.stop("west-0");
+  trust_another_file_on("west-0");
+  run_for(2s);
+  ASSERT_OK(group.fail_over());
+  EXPECT_TRUE(read("west", "box") == mail);
+}
+
+TEST_F(TrustedCopy, InheritsNothingFromAnOwnerThatNeverHeardOfIt) {
+  group.file.failover.move_after.reset();
+  ASSERT_OK(group.reload());
+  group.stop("east-0");
+  group.stop("east-1");
+  trust_another_file_on("east-1");
+  run_for(10s);
+  EXPECT_THAT(error_of(move_to("east-1")), HasSubstr("has yet to be compared"));
+}
+
+}  // namespace
+}  // namespace tidemark::node
