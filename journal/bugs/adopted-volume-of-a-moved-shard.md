@@ -16,7 +16,8 @@ To bar the handover: that keeps the shard's other databases down.
 
 **Cost.** While a shard is moved, a volume with a path on its home and none on its owner cannot be added, even if that file is blank.
 
-**Left.** If a whole handover falls between a reload's rehearsal and the heir's taking of the config, and the heir has a path too or is the
-home, it serves its own file. The other node keeps its data, and refuses the stream.
+**A handover within the reload (N12).** If it fell between the rehearsal and the heir's taking of the config, an heir with a path of its own served that file.
+The config now names the node that served the shard at the rehearsal, and the other copy leaves the volume out. `reload` refuses if the nodes
+did not all know that owner before and after the rehearsal.
 
 **Test.** `Adoption.IsRefused…`, `Adoption.WaitsForTheShard…`.

@@ -10,6 +10,7 @@
 #include "admin/signed_epoch.h"
 #include "admin/snapshot_losses.h"
 #include "group/lines.h"
+#include "group/placement.h"
 #include "group/stays.h"
 #include "wire/etcd_stall.h"
 #include "wire/members.h"
@@ -57,6 +58,7 @@ class Reload {
     env::Etcd& etcd = etcd_of(source_);
     TRY(unchanged(read_present(etcd)));
     TRY(unchanged(rehearse()));
+    TRY(unchanged(check_adopters()));
     TRY(unchanged(group::check_fits_etcd(next_edition())));
     TRY(unchanged(check_idle_shards_files(etcd)));
     describe();
@@ -391,6 +393,38 @@ class Reload {
     });
   }
 
+  // Of each volume that is added with a path: the owner of its shard.
+  std::map<std::string, std::string> adopters_in(const wire::Epoch& epoch) const {
+    std::map<std::string, std::string> adopters;
+    const std::optional<Edition> present = latest();
+    if (!present) return adopters;
+    for (const auto& [name, shard] : config_.shards) {
+      for (const config::Volume& volume : shard.volumes) {
+        if (!volume.paths.empty())
+          adopters[volume.name] = group::Placement(config_, epoch, shard).owner();
+      }
+    }
+    for (const Edition::Birth& birth : present->births()) {
+      if (!birth.is_removed()) adopters.erase(birth.volume());
+    }
+    return adopters;
+  }
+
+  // Each node has judged its files by the owners that it knew.
+  Status check_adopters() {
+    const Answers& before = before_.at(source_);
+    const auto adopters = adopters_in(before.highest.epoch());
+    if (adopters.empty()) return {};
+    auto agrees = [&](const auto& node) {
+      return adopters_in(node.second.record().epoch()) == adopters;
+    };
+    if (std::ranges::all_of(before.nodes, agrees) &&
+        std::ranges::all_of(desk_.ask(source_).nodes, agrees)) {
+      return {};
+    }
+    return fail("a shard that adopts a volume is being handed over: run this again");
+  }
+
   Edition next_edition() const {
     std::vector<Edition> earlier;
     std::uint64_t serial = 1;  // The leader's first, which only silent nodes may hold.
@@ -409,6 +443,11 @@ class Reload {
     }
     Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
     group::note_stays(latest().value_or(Edition{}), database_of_, cut_, edition);
+    const auto adopters = adopters_in(before_.at(source_).highest.epoch());
+    for (Edition::Birth& birth : *edition.mutable_births()) {
+      if (birth.is_removed()) birth.clear_adopter();
+      if (adopters.contains(birth.volume())) birth.set_adopter(adopters.at(birth.volume()));
+    }
     return edition;
   }
 

@@ -1,7 +1,11 @@
 #include "node/far_data.h"
 
+#include <algorithm>
+
 #include "base/rules.h"
+#include "group/keeper.h"
 #include "node/layouts.h"
+#include "source/source_site.h"
 
 namespace tidemark::node {
 namespace {
@@ -28,6 +32,9 @@ bool awaits_its_data(const Copy& owner, const config::Volume& volume) {
   const auto& uninherited = owner.disk.state().uninherited();
   if (uninherited.contains(volume.name) && uninherited.at(volume.name) == volume.born) return true;
   // The config may reach an heir after the shard has.
+  const auto& births = owner.events.source().keeper().edition().births();
+  const auto birth = std::ranges::find(births, volume.name, &group::Edition::Birth::volume);
+  if (birth != births.end() && birth->adopter() == owner.other_copy()) return true;
   return !is_home(owner) && !volume.paths.contains(owner.node.name);
 }
 

@@ -91,6 +91,14 @@ TEST_F(Adoption, WaitsForTheShardIfAMoveOvertakesTheReload) {
   expect_it_only_at_home();
 }
 
+TEST_F(Adoption, WaitsForTheShardIfAWholeHandoverFallsWithinTheReload) {
+  adopt("archive", "east-0", mail);
+  adopt("archive", "east-1", blank);
+  group.after_next_line = [this] { ASSERT_OK(move_to("east-1")); };
+  ASSERT_OK(group.reload());
+  expect_it_only_at_home();
+}
+
 TEST_F(Adoption, SurvivesAnOwnerThatListedTheVolumeAndNeverServedIt) {
   move_after_an_unfinished_start();
   group.start("east-0");

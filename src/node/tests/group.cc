@@ -104,8 +104,10 @@ void Group::leave_alone(const std::string& volume) {
 }
 
 admin::Desk Group::desk() {
-  return {console_.env(), file, simulator::await_in(world),
-          [this](const std::string& line) { said += line + "\n"; }};
+  return {console_.env(), file, simulator::await_in(world), [this](const std::string& line) {
+            said += line + "\n";
+            if (after_next_line) std::exchange(after_next_line, {})();
+          }};
 }
 
 Status Group::await(const std::string& site,

@@ -18,8 +18,9 @@ class Group {
   ~Group();
 
   fake::World world;
-  config::Config file;  // As every machine has it.
-  std::string said;     // By the commands.
+  config::Config file;                    // As every machine has it.
+  std::string said;                       // By the commands.
+  std::function<void()> after_next_line;  // That one says. It stalls meanwhile.
 
   fake::Machine& machine(const std::string& node);  // Also before its first start.
   void start(const std::string& node);
