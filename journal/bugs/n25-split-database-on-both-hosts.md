@@ -13,5 +13,13 @@ a shard that it does not export. Their devices are mapped, the target is not sta
 
 **Tests.** `test_a_database_on_two_hosts_is_claimed_by_neither` and `Mapping.ADatabaseWithVolumesOnAnotherHostIsMappedButNotStarted`.
 
-**Left (N113).** The tester of this fix found that a failover can part two shards of one host, as their homes at the standby may differ. No node then claims the database.
-`assess_service` goes by volumes, so `unserved_databases` stays empty, and `promote` says nothing.
+## A failover parts a database (N113)
+
+**How it showed.** The tester of this fix found that a failover can part two shards of one host, as their homes at the standby may differ. No node then claims the database.
+`assess_service` went by volumes, so `unserved_databases` stayed empty.
+
+**Fix.** A database that has one home in the first source, and two owners now, is unserved, and a problem says why.
+
+**Rejected.** Listing every database on two hosts: one that is laid out so is served over TCP. Promoting second copies to keep it together: clients would find other addresses than `exports` gave.
+
+**Test.** `test_a_database_that_no_host_claims_is_listed_as_unserved`.

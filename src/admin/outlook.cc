@@ -216,6 +216,7 @@ void assess_service(const config::Config& config, Outlook& outlook) {
        (is_there ? outlook.seen.there : outlook.seen.here).answers->nodes) {
     for (const auto& shard : answer.shards()) unserved.merge(waiting_volumes(config, shard));
   }
+  unserved.merge(parted_volumes(config, source.epoch));
   outlook.databases = databases_with(config, volumes_of(config, all)).size();
   outlook.unserved_databases = databases_with(config, unserved);
   if (is_there) return doubt_service(config, unknown, outlook);

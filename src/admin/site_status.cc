@@ -361,6 +361,15 @@ void note_serving(const Copies& copies, SiteStatus& status) {
   }
 }
 
+void note_parted_databases(const config::Config& config, SiteStatus& status) {
+  if (status.serving_shards.empty()) return;
+  const auto parted = databases_with(config, parted_volumes(config, status.epoch));
+  if (parted.empty()) return;
+  status.problems.push_back(
+      {kNotServed, name_a_few(parted) + ": its shards are now on different hosts, so none starts "
+                                        "it: bring them together with `tidemark move`"});
+}
+
 bool keeps_cuts_going(const Copy& copy) {
   return copy.shard->phase() != Shard::STOPPED && copy.shard->phase() != Shard::STARTING;
 }
@@ -511,6 +520,7 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
     }
   }
   note_serving(copies, status);
+  note_parted_databases(config, status);
   set_outsiders_aside(config, answers.highest, copies, status);
   const std::vector<std::string>& outside = status.coverage.outside_shards;
   const std::size_t members = config.shards.size() - outside.size();

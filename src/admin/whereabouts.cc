@@ -74,6 +74,26 @@ std::set<std::string> waiting_volumes(const config::Config& config,
   return waiting;
 }
 
+std::set<std::string> parted_volumes(const config::Config& config, const wire::Epoch& epoch) {
+  struct Database {
+    std::set<std::string> homes, owners, volumes;
+  };
+  std::map<std::string, Database> databases;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) {
+      Database& database = databases[volume.database];
+      database.homes.insert(shard.home.at(config.first_source));
+      database.owners.insert(group::Placement(config, epoch, shard).owner());
+      database.volumes.insert(volume.name);
+    }
+  }
+  std::set<std::string> parted;
+  for (auto& [name, database] : databases) {
+    if (database.homes.size() == 1 && database.owners.size() > 1) parted.merge(database.volumes);
+  }
+  return parted;
+}
+
 std::set<std::string> databases_served_by(const config::Config& config,
                                           const proto::NodeStatus& node) {
   std::set<std::string> writable;

@@ -35,6 +35,10 @@ proto::LocalCopy merge_local_copy(const std::string& node,
 std::set<std::string> waiting_volumes(const config::Config& config,
                                       const proto::ShardStatus& shard);
 
+// Of the databases that the config has on one host of the first source, but two hosts serve now.
+// Neither starts such a database. One that spans hosts from the outset is started by other means.
+std::set<std::string> parted_volumes(const config::Config& config, const wire::Epoch& epoch);
+
 // Those that have volumes on that node, all of which take writes.
 std::set<std::string> databases_served_by(const config::Config& config,
                                           const proto::NodeStatus& node);
