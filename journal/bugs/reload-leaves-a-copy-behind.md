@@ -24,4 +24,7 @@ Counting that refusal as brief did not help: the source takes any copy that is i
 
 **Fix.** `reload` keeps the channels of its rehearsal open. While one is, for up to ten polls, a source node takes no config from etcd or from another node.
 A reload that is killed closes them, so its config spreads as fast as before. The test failed for 7 of 200 seeds, and now for none.
-`Reload.TheSourceWaitsItsTurn…` checks the order itself. A standby that takes over 10 s to be handed a config is still overtaken.
+`Reload.TheSourceWaitsItsTurn…` checks the order itself.
+
+A standby that took over 10 s was still overtaken (K64). `reload` now speaks on those channels every 3 s, and the ten polls count from its last word.
+So only one that is frozen loses its turn. Test: `Reload.TheSourceWaitsItsTurnForAsLongAsTheReloadIsAtWork`.

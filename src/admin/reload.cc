@@ -24,6 +24,7 @@ using group::Replies;
 constexpr Nanos kPatience = 60s;
 constexpr Nanos kLevellingPatience = 1s;
 constexpr Nanos kPollInterval = 20ms;
+constexpr Nanos kReminderInterval = 3s;
 constexpr group::Lines::Patience kAnswerPatience{.in_all = 5s};
 
 std::vector<std::string> names_in(const Replies& replies) {
@@ -95,6 +96,16 @@ class Reload {
   Replies ask(const std::vector<std::string>& nodes, const group::proto::Request& request) {
     return desk_.await<Replies>(
         [&](auto done) { lines_.ask(nodes, request, kAnswerPatience, std::move(done)); });
+  }
+
+  // The source's nodes await their turn only while they hear from the reload that rehearsed.
+  void pause() {
+    desk_.sleep(kPollInterval);
+    if (desk_.now() < next_reminder_) return;
+    next_reminder_ = desk_.now() + kReminderInterval;
+    group::proto::Request reminder;
+    reminder.mutable_known()->set_epoch(UINT64_MAX);
+    rehearsal_lines_.ask(nodes_, reminder, kAnswerPatience, [](const Replies&) {});
   }
 
   const std::string& site_of(const std::string& node) const { return config_.nodes.at(node).site; }
@@ -181,6 +192,7 @@ class Reload {
   Status rehearse() {
     group::proto::Request order;
     order.set_rehearse(file_.text);
+    next_reminder_ = desk_.now() + kReminderInterval;
     *order.mutable_known() = latest() ? latest()->version() : group::proto::Version{};
     rehearsed_ = desk_.await<Replies>(
         [&](auto done) { rehearsal_lines_.ask(nodes_, order, kAnswerPatience, std::move(done)); });
@@ -483,7 +495,7 @@ class Reload {
         return fail("{} has not stored it{}", name_a_few(nodes),
                     causes_of(desk_.look(site_of(nodes.front()))));
       }
-      desk_.sleep(kPollInterval);
+      pause();
     }
     return outcome;
   }
@@ -519,7 +531,7 @@ class Reload {
     }
     const Nanos deadline = desk_.now() + kLevellingPatience;
     while (desk_.look(standby_).committed_cut < next_cut && desk_.now() < deadline) {
-      desk_.sleep(kPollInterval);
+      pause();
     }
   }
 
@@ -574,7 +586,7 @@ class Reload {
 
   Status await(const std::string& site, const std::string& what,
                const std::function<bool(const Answers&)>& is_done) {
-    for (const Nanos deadline = desk_.now() + kPatience;; desk_.sleep(kPollInterval)) {
+    for (const Nanos deadline = desk_.now() + kPatience;; pause()) {
       const Answers answers = desk_.ask(site);
       if (is_done(answers)) return {};
       if (desk_.now() < deadline) continue;
@@ -590,6 +602,7 @@ class Reload {
   ReloadOptions options_;
   group::Lines lines_;
   group::Lines rehearsal_lines_{desk_.env()};  // They stay open, which shows that this still runs.
+  Nanos next_reminder_ = Nanos::max();
   std::uint64_t epoch_ = 0;
   std::string source_;
   std::string standby_;

@@ -132,6 +132,31 @@ TEST_P(Reload, TheSourceWaitsItsTurnWhileASlowStandbyIsHandedTheConfig) {
   EXPECT_FALSE(has_overtaken);
 }
 
+TEST_P(Reload, TheSourceWaitsItsTurnForAsLongAsTheReloadIsAtWork) {
+  group.world.run_for(2s);
+  const auto fingerprint = [&](const char* node) {
+    return group.host(node).keeper().fingerprint();
+  };
+  const std::uint64_t old = fingerprint("east-1");
+  const auto usual = group.world.machine("west-0").timing().background_job;
+  const auto let_jobs_take = [&](decltype(usual) time) {
+    for (const char* node : {"west-0", "west-1"})
+      group.world.machine(node).timing().background_job = time;
+  };
+  const auto look = group.world.machine("console").env().loop.timer([&] {
+    EXPECT_EQ(fingerprint("west-1"), old);
+    EXPECT_EQ(fingerprint("east-1"), old);
+    let_jobs_take(usual);
+  });
+  group.after_next_line = [&] {
+    let_jobs_take({4s, 4s});
+    look->set(15s);
+  };
+  volumes("s1")[1].size = 4 * kOldSize;
+  ASSERT_OK(reload());
+  EXPECT_FALSE(look->is_set());
+}
+
 TEST_P(Reload, TheStandbyStaysPromotableWhileItsOnlyCopyIsOpenedAgain) {
   group.world.run_for(2s);
   group.world.machine("west-0").timing().urgent_job = {5ms, 10ms};
