@@ -14,8 +14,12 @@ saw no lost disk. No data was lost.
 
 **Test.** `test_a_disk_that_it_lost_is_restored_after_the_upgrade` in `tests/test_released.py`. Both cases fail without the fix.
 
-**Left.** A node that 0.1.0 started on an empty disk, and that was stopped before it stored the verdict, still waits. So does a detached
-host of which etcd has no note. The log names the way out of each.
+**A detached host of which etcd has no note (K43)** still waited for a `reload`, as did one that had never run. It now starts once every other node of the group runs on
+the same file, which is the leader's own test for the first config. Its disk is then judged as any other. A node that waits gives `status` the reason.
+Test: `Detach.AHostThatHasNeverRunJoinsByItself`.
+
+**Left.** A node that 0.1.0 started on an empty disk, and that was stopped before it stored the verdict, still waits. Its folder cannot be told from another group's,
+and the log names the way out.
 
 **Cost.** One more read of etcd in each round of a search for a config, if a shard is no member.
 

@@ -21,14 +21,15 @@ class Keeper {
   Status start();
   // Begins to take an edition, unless it is busy or has a later one. `judged` is told of a refusal,
   // or that there is none, perhaps before this returns.
-  void offer(const Edition& edition, Callback<Status> judged = [](const Status&) {}) {
+  void offer(
+      const Edition& edition, Callback<Status> judged = [](const Status&) {}) {
     take(edition, Origin::kOutside, std::move(judged));
   }
 
   const Seat& seat() const { return seat_; }
   const Edition& edition() const { return edition_; }  // That it runs on.
   std::uint64_t fingerprint() const { return fingerprint_; }
-  const std::string& problem() const { return problem_; }
+  std::string problem() const;
   bool misses_the_other_site() const;
   // If so, the follower serves nothing that this config has rightly given to another node.
   bool has_heard_of(const proto::Version& version) const;
@@ -39,7 +40,8 @@ class Keeper {
     kOutside,  // An operator, or the other site.
   };
 
-  void take(const Edition& edition, Origin origin, Callback<Status> judged = [](const Status&) {});
+  void take(
+      const Edition& edition, Origin origin, Callback<Status> judged = [](const Status&) {});
   void listen();
   void begin(Edition edition);
   void run_on(Edition edition, config::Document document);

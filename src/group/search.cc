@@ -63,6 +63,7 @@ void Search::ask() {
       answering_.insert(node);
       if (reply.is_searching() && !is_accepted(reply.edition().version())) continue;
       heard_.insert(node);
+      if (!reply.is_searching()) fingerprint_of_[node] = reply.fingerprint();
       const bool is_here =
           (added_.contains(node) ? added_.at(node) : seat_.config.nodes.at(node).site) ==
           seat_.self().site;
@@ -245,6 +246,17 @@ Status Search::check_accepted(const Edition& edition) const {
   return {};
 }
 
+// Each has checked it against its own disks, and the group will take it once this node runs.
+bool Search::is_run_by_all_others(const Edition& draft) const {
+  const auto document = seat_.read(draft.text());
+  const std::uint64_t fingerprint = config::fingerprint(*document);
+  return std::ranges::all_of(document->config.nodes, [&](const auto& node) {
+    const auto theirs = fingerprint_of_.find(node.first);
+    return node.first == seat_.node ||
+           (theirs != fingerprint_of_.end() && theirs->second == fingerprint);
+  });
+}
+
 Status Search::check_draft(const Edition& draft) const {
   TRY(check_accepted(draft));
   if (!rule_holds("adopt-only-what-the-disks-hold")) return {};
@@ -274,6 +286,7 @@ Status Search::check_draft(const Edition& draft) const {
     if (served != findings_.served.end() && served->second == findings_.record->epoch().number()) {
       continue;
     }
+    if (is_run_by_all_others(draft)) continue;
     return fail("its file has a shard {} that the group lacks: add it with `tidemark reload`",
                 shard);
   }

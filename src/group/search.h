@@ -34,6 +34,8 @@ class Search {
 
   const Edition* stored() const { return stored_ ? &stored_->edition : nullptr; }
 
+  const std::string& obstacle() const { return logged_; }  // Empty at first.
+
  private:
   struct Findings {
     std::vector<Edition> here;   // From the node's own site.
@@ -54,6 +56,7 @@ class Search {
   Status check_never_replicated() const;
   bool gives_a_missing_file_a_path(const config::Config& config) const;
   Status check_accepted(const Edition& edition) const;
+  bool is_run_by_all_others(const Edition& draft) const;
   Status check_draft(const Edition& draft) const;
 
   env::Env env_;
@@ -68,6 +71,7 @@ class Search {
   std::map<std::string, std::string> added_;  // The sites of nodes that the host's file lacks.
   Nanos peers_due_at_ = Nanos::min();
   Nanos time_with_peers_ = 1s;
+  std::map<std::string, std::uint64_t> fingerprint_of_;  // By node: of what it last ran on.
   std::string logged_;
   Lines lines_{env_};
   std::unique_ptr<env::Timer> timer_;

@@ -154,6 +154,21 @@ TEST_P(Detach, AHostThatReturnsJoinsAgain) {
   EXPECT_GT(group->writes_in_image, lost_at + 500);
 }
 
+TEST_P(Detach, AHostThatHasNeverRunJoinsByItself) {
+  group.emplace(GetParam());
+  for (const auto& [name, node] : group->file.nodes) {
+    if (name != "east-1") group->start(name);
+  }
+  group->world.run_for(10s);
+  ASSERT_OK(detach(true, {"s1"}));
+  group->machine("east-2").kill();
+  group->start("east-1");
+  group->world.run_for(3s);
+  EXPECT_THAT(group->host("east-1").keeper().problem(), HasSubstr("tidemark reload"));
+  group->start("east-2");
+  EXPECT_OK(group->await_protection());
+}
+
 TEST_P(Detach, ADisasterWhileAHostJoinsGivesARightImage) {
   ASSERT_NO_FATAL_FAILURE(lose_a_host(false));
   ASSERT_OK(detach(true));

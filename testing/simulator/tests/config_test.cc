@@ -331,10 +331,12 @@ TEST(FirstConfig, AReloadAdmitsAHostThatWasDetachedBeforeItFirstRan) {
   cluster.run_for(5s);
   auto desk = cluster.desk();
   ASSERT_OK(admin::detach(desk, {"s0"}, true));
+  cluster.machine("west-1").kill();  // With every other node's word, it would need no reload.
   cluster.hosts().start("east-0");
   cluster.run_for(5s);
   ASSERT_EQ(cluster.hosts().node("east-0"), nullptr);
   ASSERT_OK(cluster.hosts().reload(desk, {}));
+  cluster.hosts().start("west-1");
   EXPECT_OK(cluster.await("its shard in the cuts", [&] {
     return cluster.console("west").status().coverage.outside_shards.empty();
   }));
