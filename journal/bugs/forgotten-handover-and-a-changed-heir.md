@@ -14,7 +14,10 @@ the shard back. `restore` reads the same note. It refuses, names the node that s
 **Rejected:** handing back in the middle of such a restore. The operator has given the writes up, and the databases' other volumes may have gone back.
 
 **Left:** if etcd loses that note as well, no peer that runs knows of the writes, and the operator confirms the heir, nothing in reach shows
-them. They are set aside when the old owner returns.
+them. They are set aside when the old owner returns. Every disk that can be asked is then as it would be had the old owner never served again,
+so only a wait for that node could tell, and `confirm` exists to end that wait. It now says that the operator vouches for this too.
+
+**The wait for the heir** showed only in the old owner's log. `status` now gives the reason and the way out.
 
 **Cost:** one more read of etcd in each round of an objection, and in each restore.
 

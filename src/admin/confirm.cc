@@ -59,10 +59,11 @@ Status confirm(Desk& desk, const std::string& site, bool is_meant, bool trusts_e
   }
   if (!status.local_copies.empty() && !ours.silent.empty()) {
     const auto silent = std::views::keys(ours.silent);
-    desk.say(fmt::format(
-        "You also vouch that etcd has forgotten no handover to {}. If it has, a shard will serve "
-        "without the writes since.",
-        name_a_few({silent.begin(), silent.end()})));
+    desk.say(
+        fmt::format("You also vouch that etcd has forgotten no handover to {}, nor that a shard "
+                    "served there again. If it has, that shard will serve "
+                    "without the writes since.",
+                    name_a_few({silent.begin(), silent.end()})));
   }
   if (wire::awaits_rejoin(ours.highest, site)) {
     desk.say(
