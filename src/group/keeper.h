@@ -21,8 +21,7 @@ class Keeper {
   Status start();
   // Begins to take an edition, unless it is busy or has a later one. `judged` is told of a refusal,
   // or that there is none, perhaps before this returns.
-  void offer(
-      const Edition& edition, Callback<Status> judged = [](const Status&) {}) {
+  void offer(const Edition& edition, Callback<Status> judged = [](const Status&) {}) {
     take(edition, Origin::kOutside, std::move(judged));
   }
 
@@ -40,8 +39,7 @@ class Keeper {
     kOutside,  // An operator, or the other site.
   };
 
-  void take(
-      const Edition& edition, Origin origin, Callback<Status> judged = [](const Status&) {});
+  void take(const Edition& edition, Origin origin, Callback<Status> judged = [](const Status&) {});
   void listen();
   void begin(Edition edition);
   void run_on(Edition edition, config::Document document);
