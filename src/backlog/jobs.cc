@@ -24,6 +24,7 @@ void Jobs::overtake_if_stuck() {
   if (store_.space_wanted() == 0 || !rule_holds("overtake-a-step-that-waits-for-space")) {
     return patch_.reset();
   }
+  if (patched_from_ < store_.applied()) patch_.reset();  // It would keep the journal from emptying.
   for (const auto& job : unfinished_) {
     // The chain must not list records that a power cut could take: their lsns would be used again.
     if (job->lsn > store_.durable()) return;
@@ -32,16 +33,17 @@ void Jobs::overtake_if_stuck() {
 }
 
 void Jobs::overtake(const std::shared_ptr<Job>& job) {
-  if (!patch_ || patched_to_ < store_.applied()) {
+  if (!patch_) {
     patch_ = std::make_shared<Patch>();
-    patched_to_ = store_.applied();
+    patched_from_ = patched_to_ = store_.applied();
   }
   const Lsn from = std::exchange(patched_to_, job->lsn);
   store_.run_between_steps(
       [job, chain = chain_, patch = patch_,
        journal = from < job->lsn ? store_.read_journal(from, job->lsn)
                                  : nullptr](store::Image& volumes) mutable {
-        if (journal) chain->track_unapplied(patch->add(*std::exchange(journal, nullptr)));
+        auto track = [&](std::span<const store::Record> some) { chain->track_unapplied(some); };
+        if (journal) patch->add(std::move(journal), track);
         if (!patch->is_whole()) return;  // The journal is damaged, and the store stops.
         PatchedImage image(volumes, *patch);
         job->run_once(image);

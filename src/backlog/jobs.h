@@ -2,7 +2,7 @@
 //
 // No job queues behind a step that waits for disk space, since a job may be what frees it, and the
 // whole group's image waits for this shard's shipping. Such a job runs at once, on the volumes with
-// the journal's records laid over them in memory. Loop thread only.
+// the journal's records laid over them. Loop thread only.
 #pragma once
 
 #include <atomic>
@@ -42,6 +42,7 @@ class Jobs {
   std::shared_ptr<Chain> chain_;
   std::deque<std::shared_ptr<Job>> unfinished_;
   std::shared_ptr<Patch> patch_;  // While the applier waits for space.
+  Lsn patched_from_{};
   Lsn patched_to_{};
   Lifetime lifetime_;
 };

@@ -5,12 +5,18 @@
 #include "store/digest.h"
 
 namespace tidemark::backlog {
+namespace {
+constexpr std::size_t kShownAtOnce = 8192;
+}
 
 using Source = store::Piece::Source;
 
-std::vector<store::Record> Patch::add(store::JournalReader& journal) {
+void Patch::add(std::unique_ptr<store::JournalReader> journal,
+                absl::FunctionRef<void(std::span<const store::Record>)> show) {
+  if (!is_whole_) return;
   std::vector<store::Record> records;
-  const Status read = journal.for_each([&](const store::Record& record, ByteView payload) {
+  const Status read = journal->for_each([&](const store::Record& record, ByteView payload) {
+    if (records.size() == kShownAtOnce) show(std::exchange(records, {}));
     records.push_back(record);
     if (record.kind != store::RecordKind::kNote) {
       records.back().extent = store::whole_cells(record.extent);  // As an observer sees it.
@@ -18,19 +24,29 @@ std::vector<store::Record> Patch::add(store::JournalReader& journal) {
     extents_.add(record);
     if (record.kind != store::RecordKind::kWrite) return;
     extents_.cover(record.extent, [&](const store::Piece& whole) {
-      payloads_.emplace(whole.at, payload);
+      payloads_.push_back({whole.at, payload.size(), store::checksum_of(payload)});
       return false;
     });
   });
-  is_whole_ &= read.has_value();
-  if (!is_whole_) records.clear();
-  return records;
+  is_whole_ = read.has_value();
+  if (is_whole_) show(records);
+  if (!journal_) journal_ = std::move(journal);
 }
 
-ByteView Patch::data_of(const store::Piece& piece, store::CutCells& cut) const {
-  const auto& [at, payload] = *std::prev(payloads_.upper_bound(piece.at));
-  cut.look(piece.extent, piece.extent.offset - (piece.at - at), payload);
-  return ByteView(payload).substr(piece.at - at, piece.extent.length);
+Status Patch::read(const store::Piece& piece, std::span<char> out, store::CutCells& cut) const {
+  const auto [at, length, checksum] =
+      *std::prev(std::ranges::upper_bound(payloads_, piece.at, {}, &Payload::at));
+  if (std::exchange(last_read_, std::nullopt) != at) {
+    last_data_.resize(length);
+    TRY(journal_->read(at, last_data_));
+    if (store::checksum_of(last_data_) != checksum) {
+      return fail("the journal is damaged at position {}", std::to_underlying(at));
+    }
+  }
+  last_read_ = at;
+  cut.look(piece.extent, piece.extent.offset - (piece.at - at), last_data_);
+  last_data_.copy(out.data(), out.size(), piece.at - at);
+  return {};
 }
 
 Status PatchedImage::read(VolumeId volume, std::uint64_t offset, std::span<char> out) {
@@ -50,8 +66,7 @@ Status PatchedImage::read(const Extent& extent, std::span<char> out, store::OnBa
       status = cut.read(volumes_, piece.extent, into, on_bad);
     }
     if (piece.source == Source::kZero) std::ranges::fill(into, '\0');
-    if (piece.source == Source::kJournal)
-      std::ranges::copy(patch_.data_of(piece, cut), into.begin());
+    if (piece.source == Source::kJournal) status = patch_.read(piece, into, cut);
     return status.has_value();
   });
   return status ? cut.finish(extent, out, on_bad) : status;

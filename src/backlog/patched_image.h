@@ -1,8 +1,9 @@
 // The volumes as they will be once the applier has taken records that it has no disk space for.
-// The records are in memory, so at most a journal's size of them. For the applier's worker.
+// Their data stays in the journal, which keeps them while the patch lives. For the applier's
+// worker.
 #pragma once
 
-#include <map>
+#include <deque>
 #include <vector>
 
 #include "store/cut_cells.h"
@@ -13,16 +14,26 @@ namespace tidemark::backlog {
 
 class Patch {
  public:
-  // Lays the next records over the earlier ones, and gives them.
-  std::vector<store::Record> add(store::JournalReader& journal);
+  // Lays the next records over the earlier ones, and shows them, some at a time.
+  void add(std::unique_ptr<store::JournalReader> journal,
+           absl::FunctionRef<void(std::span<const store::Record>)> show);
   bool is_whole() const { return is_whole_; }  // Else some could not be read.
 
   const store::ExtentMap& extents() const { return extents_; }
-  ByteView data_of(const store::Piece& piece, store::CutCells& cut) const;
+  Status read(const store::Piece& piece, std::span<char> out, store::CutCells& cut) const;
 
  private:
+  struct Payload {
+    Lsn at{};  // Of its first byte.
+    std::uint64_t length = 0;
+    store::Checksum checksum{};
+  };
+
+  std::unique_ptr<store::JournalReader> journal_;  // The first.
   store::ExtentMap extents_;
-  std::map<Lsn, Bytes> payloads_;  // By the lsn of their first byte.
+  std::deque<Payload> payloads_;
+  mutable std::optional<Lsn> last_read_;
+  mutable Bytes last_data_;  // Of that payload.
   bool is_whole_ = true;
 };
 

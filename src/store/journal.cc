@@ -31,6 +31,8 @@ class PinnedReader final : public JournalReader {
     return {};
   }
 
+  Status read(Lsn at, std::span<char> out) override { return ring_.read(at, out); }
+
  private:
   Ring ring_;
   Journal::Pin pin_;

@@ -58,6 +58,8 @@ class JournalReader {
   virtual ~JournalReader() = default;
   // Calls `visit` with each record and its payload, in order. Blocks, and verifies checksums.
   virtual Status for_each(const std::function<void(const Record&, ByteView)>& visit) = 0;
+  // Any bytes from its first record up to the journal's head, unchecked. Blocks.
+  virtual Status read(Lsn /*at*/, std::span<char> /*out*/) { return fail("they are not kept"); }
 };
 
 class Store {
