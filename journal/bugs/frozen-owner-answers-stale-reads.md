@@ -31,3 +31,12 @@ neighbours hang, reads wait until the shard has gone alone, which takes 0.7 s, o
 - `OneMachine.CostsLittleLagAndNoWaitElsewhere/LeaderCutOff`: a write took 10.1 ms as a neighbour returned. By reading, with three live links the
   first to answer may be one that the key does not name, which cancels the timer that feeds the others. All are now fed at once in that
   spell. The test passes, but the change also alters what its seed does, so this cause is not proven.
+
+## The flush (K11)
+
+A flush covers the writes that were answered on every connection, and an old owner knows nothing of the heir's. So it now begins a round too, though that was rejected above.
+
+**Cost:** on a mirrored shard, a flush takes a round trip inside the site.
+
+**Test:** `Lease.IsNotEnoughForAFlush`.
+`StaleClients.ExposeAnOldOwnerWhoseClocksAllStoodStill` had used this very bug to show that the oracle can tell. Its scenario must now pass, and a second test hands the oracle such an answer.

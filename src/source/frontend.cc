@@ -46,7 +46,7 @@ Callback<Result<T>> Frontend::when_showable(const Extent& extent, Callback<Resul
           reply(open ? std::move(found) : std::unexpected(open.error()));
         });
   };
-  const mirror::Round round = guard_ != nullptr ? guard_->begin_round() : mirror::Round{};
+  const mirror::Round round = begin_round();
   return [self = shared_from_this(), show, round](Result<T> found) {
     if (self->store_ == nullptr) return;
     if (!found || self->has_lease(round)) return show(std::move(found));
@@ -115,7 +115,7 @@ class Frontend::Volume : public nbd::Export {
   void flush(Callback<Status> done) override {
     if (is_withdrawn()) return done(withdrawn());
     if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
-    frontend_->answer_under_lease({.done = std::move(done)});
+    frontend_->answer_under_lease({.done = std::move(done), .round = frontend_->begin_round()});
   }
 
   void block_status(std::uint64_t offset, std::uint64_t length,
@@ -294,7 +294,7 @@ void Frontend::on_store_progress() {
 
 void Frontend::answer_under_lease(Pending pending) {
   if (store_ == nullptr) return pending.done(std::unexpected(closed_because_));
-  has_lease() ? answer(std::move(pending)) : unleased_.push_back(std::move(pending));
+  has_lease(pending.round) ? answer(std::move(pending)) : unleased_.push_back(std::move(pending));
 }
 
 void Frontend::answer(Pending pending) {

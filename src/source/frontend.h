@@ -57,6 +57,7 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
     Extent extent;  // Of a write; else empty.
     std::optional<cut::Ticket> ticket;
     Callback<Status> done;  // Empty for a write of which more is to come.
+    mirror::Round round{};  // Of a flush.
   };
 
   void when_unblocked(const Extent& extent, auto read);
@@ -73,6 +74,9 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   Lsn answerable() const;
   bool has_lease(mirror::Round round = {}) {
     return guard_ == nullptr || guard_->check_lease(round);
+  }
+  mirror::Round begin_round() {
+    return guard_ != nullptr ? guard_->begin_round() : mirror::Round{};
   }
   void show_what_is_vouched_for();
   void answer_under_lease(Pending pending);

@@ -113,5 +113,15 @@ TEST_F(Lease, IsNotEnoughForARead) {
   EXPECT_EQ(ask(5s), 5);
 }
 
+TEST_F(Lease, IsNotEnoughForAFlush) {
+  start(2);
+  cut_off();
+  volume_->flush([this](const Status& outcome) { answers_ += outcome.has_value() ? 1 : 0; });
+  cluster_->world().run_for(5s);
+  EXPECT_EQ(answers_, 0);
+  heal();
+  EXPECT_EQ(ask(5s), 4);
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
