@@ -22,6 +22,7 @@ constexpr Nanos kRetryDelay = 1s;
 constexpr std::uint64_t kLookAheadBytes = 4 * kGiB;
 constexpr std::uint64_t kReportBytes = 256 * kMiB;
 constexpr int kMostMarksInStep = 8;
+constexpr int kRestPerVainWait = 10;  // For a block that no copy gave.
 
 // A mark that is rewritten replaces the only copy of its block. So many in a row are likelier a
 // verdict on the whole file, which may be wrong, than bad sectors. One that names a version stands
@@ -73,7 +74,8 @@ class Copier::Watched : public ForwardingExport {
 
 Copier::Copier(env::Env env, VolumeId id, std::shared_ptr<nbd::Export> volume, std::uint64_t from,
                Events events)
-    : id_(id),
+    : clock_(env.clock),
+      id_(id),
       volume_(std::move(volume)),
       at_(from),
       reported_(from),
@@ -137,9 +139,12 @@ void Copier::read() {
   const auto on_read = lifetime_.guard([this](const Result<Bytes>& data) {
     data && !is_condemned(id_, at_, *data) ? rewrite({at_, data->size()}, *data) : try_again();
   });
+  const Nanos began = clock_.steady();
+  if (began < patient_from_) return events_.read_marking({at_, length}, on_read);
   volume_->read(at_, length, lifetime_.guard([=, this](const Result<Bytes>& data) {
     auto then = on_read;
     const bool is_lost = !data && data.error().code == store::kBadBlock;
+    if (is_lost) patient_from_ = clock_.steady() + kRestPerVainWait * (clock_.steady() - began);
     is_lost ? events_.read_marking({at_, length}, then) : then(data);
   }));
 }

@@ -50,6 +50,7 @@ class Copier {
   void rewrite(env::Range range, ByteView data);
   void try_again();
 
+  const env::Clock& clock_;
   VolumeId id_;
   std::shared_ptr<nbd::Export> volume_;
   std::uint64_t at_;
@@ -60,6 +61,7 @@ class Copier {
   std::uint64_t data_end_ = 0;   // Up to here it does not look for holes.
   std::uint64_t cached_end_ = 0;
   std::set<std::uint64_t> unanswered_;  // The offsets of its own writes.
+  Nanos patient_from_ = Nanos::min();   // Until then no read waits for a bad block to be mended.
   bool is_at_end_ = false;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;

@@ -22,7 +22,12 @@ class SlowVolume : public nbd::Export {
   std::uint64_t size() const override { return kSize; }
   bool read_only() const override { return false; }
   void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
-    if (offset < lost_bytes) return done(std::unexpected(Error{"lost", store::kBadBlock}));
+    if (offset < lost_bytes) {
+      auto give_up = [done = std::move(done)]() mutable {
+        done(std::unexpected(Error{"lost", store::kBadBlock}));
+      };
+      return mending_time == 0ns ? give_up() : world_.after(mending_time, std::move(give_up));
+    }
     world_.after(3ms, [data = content.substr(offset, length), done = std::move(done)]() mutable {
       done(data);
     });
@@ -55,6 +60,7 @@ class SlowVolume : public nbd::Export {
   }
 
   std::uint64_t lost_bytes = 0;  // The first ones count as lost, whatever they hold.
+  Nanos mending_time{};
   Nanos write_time = 2ms;
   std::optional<std::uint64_t> fails_once_at;
   Bytes content;
@@ -89,6 +95,22 @@ TEST(Copier, PassesBadBlocksButWaitsAtAStretchThatCountsAsLost) {
     EXPECT_EQ(is_copied, !waits);
     EXPECT_EQ(volume->content == before, waits);
   }
+}
+
+TEST(Copier, DoesNotWaitForASilentCopyAtEachBadBlock) {
+  fake::World world;
+  const auto volume = std::make_shared<SlowVolume>(world);
+  volume->lost_bytes = kSize;
+  volume->mending_time = 5s;
+  bool is_copied = false;
+  auto read_marking = [](env::Range range, Callback<Result<Bytes>> done) {
+    done(store::bad_mark({kVolume, range.offset, range.length}, store::block_sum("failed")));
+  };
+  const Copier copier(world.add_machine("node", "east").env(), kVolume, volume, 0,
+                      {[] { return true; },
+                       [&](std::uint64_t offset) { is_copied = offset == kSize; }, read_marking});
+  world.run_for(6s);
+  EXPECT_TRUE(is_copied);
 }
 
 // copy-around-new-writes
