@@ -14,7 +14,10 @@ MAIL = b"mail" * 1024
 def assert_waits(lab: Lab) -> None:
     wait_for_problem(lab, "east", "tidemark confirm --site east")
     time.sleep(6)  # Longer than a shard waits for a silent standby to speak of its disk.
-    assert not lab.status("east")["serving"]
+    status = lab.status("east")
+    assert not status["serving"]
+    assert status["problem_codes"][0] == "needs-confirm", status["problems"]
+    assert "is away" not in str(status["problems"])
     with pytest.raises(nbd.Error):
         lab.connect("east", "db000.log")
 

@@ -290,6 +290,10 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
   assess_service(config, outlook);
   doubt_last_word(outlook);
   assess_survival(config, outlook);
+  if (!outlook.here.is_serving) {  // Much else follows from that wait.
+    std::ranges::stable_partition(outlook.here.problems,
+                                  [](const Problem& one) { return one.code == kNeedsConfirm; });
+  }
   return outlook;
 }
 

@@ -47,11 +47,15 @@ bool holds_a_rival_cut(const Shard& copy, const Answers& answers) {
          copy.image().number() == committed.number() && copy.image().term() != committed.term();
 }
 
-// As its own node describes it.
+bool awaits_word(const Shard& shard) { return code_named(shard.problem_code()) == kNeedsConfirm; }
+
+// As its own node describes it. One that waits to hear who owns it has not started either.
 const Shard* find_starting(const Answers& answers, const std::string& name) {
   for (const auto& [node, status] : answers.nodes) {
     for (const Shard& shard : status.shards()) {
-      if (shard.name() == name && shard.phase() == Shard::STARTING) return &shard;
+      if (shard.name() != name || shard.is_absent()) continue;
+      if (shard.phase() == Shard::STARTING || (shard.holds_writes() && awaits_word(shard)))
+        return &shard;
     }
   }
   return nullptr;
@@ -99,8 +103,11 @@ void note_problems(const std::string& site, const Answers& answers, Problems& al
     std::vector<std::string> waiting;
     for (const Shard& shard : every_copy_on(status)) {
       if (shard.is_absent() && !wire::is_member(answers.highest, shard.name())) continue;
-      const bool is_untended = shard.is_absent() && !shard.is_stand_in();
-      if (const Shard* own = is_untended ? find_starting(answers, shard.name()) : nullptr) {
+      const Shard* own = shard.is_absent() ? find_starting(answers, shard.name()) : nullptr;
+      // The leader would say that its node is away.
+      if (own != nullptr &&
+          (!shard.is_stand_in() ||
+           (shard.phase() == Shard::STOPPED && (own->problem().empty() || awaits_word(*own))))) {
         if (own->problem().empty())
           problems.add(shard.name(), {kShardStarting, "is still starting"});
         continue;

@@ -124,6 +124,17 @@ Found blame_path(const SiteView& source) {
                            config::format_duration(*least))};
 }
 
+Found blame_wait_for_word(const SiteView& site) {
+  for (const auto& [node, answer] : site.answers.nodes) {
+    for (const Shard& shard : answer.shards()) {
+      if (shard.is_absent() || code_named(shard.problem_code()) != kNeedsConfirm) continue;
+      if (shard.phase() == Shard::SERVING && !shard.holds_writes()) continue;
+      return blame(kNeedsConfirm, node, shard.name() + " waits to be confirmed");
+    }
+  }
+  return {};
+}
+
 bool is_stalled(const SiteStatus& status) {
   using enum State;
   const bool is_replicating = status.state == kCatchingUp || status.state == kStalled ||
@@ -177,6 +188,7 @@ Found find_stall(const config::Config& config, const SiteView& here, const SiteV
   }
   for (const SiteView* site : sites) {
     if (Found found = blame_etcd(*site)) return found;
+    if (Found found = blame_wait_for_word(*site)) return found;
   }
   return unless_versions_differ(
       {kLagHigh, "unknown",
