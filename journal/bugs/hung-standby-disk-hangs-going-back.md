@@ -15,8 +15,8 @@ Drills, exports and rollbacks read such a copy last.
 
 **Cost.** A copy that is over 10 s slower than the other misses a snapshot, and regains it.
 
-**Left.** `promote --at` took 22 s. A trace shows 0.3 s for the history, and then two waits of 10 s. By reading, the freeze has `Reserve::release`
-sync on the loop, which silences the hung node. The command waits out the channel's silence limit, and then the stall grace.
+**Later.** `promote --at` still took 22 s: 0.3 s for the history, and then two waits of 10 s. The freeze had `Reserve::release`
+sync on the loop, which silenced the hung node. That is [a job now](u06-role-changes-block-the-loop.md).
 
 **A drill** started even if every copy of a shard hung, and its reads waited. It now fails, and names the copy. A slow checkpoint looks like a hang, so it first waits 10 s for any progress.
 The test is `test_no_drill_starts_where_every_copy_hangs`.

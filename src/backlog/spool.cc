@@ -18,14 +18,6 @@ std::uint64_t room_for(std::uint64_t free, std::uint64_t held, std::uint64_t jou
 
 }  // namespace
 
-Result<std::unique_ptr<Spool>> Spool::open(env::Env env, store::Store& store,
-                                           const std::string& folder, std::uint64_t max_bytes) {
-  auto files = SpoolFiles::open(env.disk, folder);
-  TRY(files);
-  const auto found = (*files)->load().value_or(std::deque<SpoolEntry>{});
-  return std::make_unique<Spool>(env, store, std::move(*files), found, max_bytes);
-}
-
 Spool::Spool(env::Env env, store::Store& store, std::shared_ptr<SpoolFiles> files,
              const std::deque<SpoolEntry>& found, std::uint64_t max_bytes)
     : env_(env),
@@ -46,7 +38,8 @@ Spool::Spool(env::Env env, store::Store& store, std::shared_ptr<SpoolFiles> file
     entries_.push_back(entry);
     last_cut_number_ = std::max(last_cut_number_, entry.cut.cut.number);
   }
-  files_->free_from(empty() ? SpoolEntry{} : entries_.back().next());
+  const SpoolEntry next = empty() ? SpoolEntry{} : entries_.back().next();
+  writer_->run([files = files_, next] { files->free_from(next); }, {});
   store_.add_observer(files_, store.scheduled());
 }
 

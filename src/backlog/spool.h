@@ -13,13 +13,11 @@ class Spool {
  public:
   using Spans = std::vector<std::shared_ptr<const Span>>;
 
-  // Keeps what an earlier run left, as far as the store's history agrees. Blocks.
-  static Result<std::unique_ptr<Spool>> open(env::Env env, store::Store& store,
-                                             const std::string& folder, std::uint64_t max_bytes);
+  // Keeps what an earlier run left, as far as the store's history agrees.
   Spool(env::Env env, store::Store& store, std::shared_ptr<SpoolFiles> files,
         const std::deque<SpoolEntry>& found, std::uint64_t max_bytes);
 
-  // As open() found them, oldest first. Some may lie beyond end(), in the journal.
+  // As they were found, oldest first. Some may lie beyond end(), in the journal.
   std::vector<std::pair<Lsn, StoredCut>> take_recovered_cuts() {
     return std::exchange(recovered_cuts_, {});
   }

@@ -150,7 +150,7 @@ Status run_node(const NodeOptions& options) {
                            fitness.set_has_drill(
                                std::ranges::any_of(host->names(), history::is_drill_export));
                          },
-                         [&] { reserve.lend(); }});
+                         [&](Callback<> done) { reserve.lend(std::move(done)); }});
   nbd::Endpoints endpoints{.unix_path = self.nbd_socket, .volume_behind = map::device_of};
   if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};
   node::ExportNames exports(*host);

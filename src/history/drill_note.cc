@@ -15,8 +15,8 @@ DrillNote::DrillNote(env::Env env, std::string shard, std::string folder)
       folder_(std::move(folder)),
       timer_(env.loop.timer([this] { try_to_tell(); })) {}
 
-bool DrillNote::read() const {
-  const auto file = env_.disk.open(folder_ + kFile, env::OpenMode::kExisting);
+bool DrillNote::read(env::Disk& disk, const std::string& folder) {
+  const auto file = disk.open(folder + kFile, env::OpenMode::kExisting);
   return file || file.error().code != ENOENT;
 }
 

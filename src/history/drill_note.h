@@ -10,7 +10,7 @@ class DrillNote {
  public:
   DrillNote(env::Env env, std::string shard, std::string folder);
 
-  bool read() const;  // Blocks.
+  static bool read(env::Disk& disk, const std::string& folder);  // Blocks.
   void store(bool runs_on_partner, Callback<> done);
 
   // At the copy that runs it, if the other has missed the command: tries until that has heard.

@@ -42,6 +42,23 @@ Result<std::uint64_t> data_under_trims(store::Image& image, std::span<const stor
   return bytes;
 }
 
+Result<std::optional<Layer>> load_layer(env::Disk& disk, const std::string& path,
+                                        std::uint64_t store_id, Lsn in_volumes, Lsn lsn) {
+  auto layer = Layer::open(disk, path);
+  if (!layer && layer.error().code == ENOENT) {
+    if (in_volumes <= lsn) return std::nullopt;
+    return fail("its file is gone");
+  }
+  TRY(layer);
+  const proto::LayerHeader& header = layer->header();
+  if (header.store_id() != store_id || Lsn{header.lsn()} != lsn) {
+    return fail("its file is of another disk");
+  }
+  if (layer->covered() < in_volumes) return fail("the volumes have changed without its file");
+  TRY(layer->recover_tail());
+  return std::move(*layer);
+}
+
 }  // namespace
 
 // Its calls block, and are made on the applier's worker, except where a declaration says otherwise.
@@ -159,14 +176,11 @@ class KeptCuts::Saver final : public store::ApplyObserver {
     return disk_.sync_folder(folder_);
   }
 
-  void look_for_marks() {
-    has_marks_ = disk_.open(path() + kMarkedSuffix, env::OpenMode::kExisting).has_value();
-  }
-
   // Any thread.
   const wire::CutName& cut() const { return header_.point().cut(); }
   bool is_borrowed() const { return header_.lsn() == 0; }
   bool is_gone() const { return is_gone_ || failed_scrubs_ >= kMostFailedScrubs; }
+  void set_has_marks(bool has_marks) { has_marks_ = has_marks; }
   void set_volumes(const VolumeIds& volumes) { volumes_ = std::make_shared<VolumeIds>(volumes); }
   std::uint64_t trimmed_bytes() const { return trimmed_bytes_; }
   void describe(Nanos now, bool is_elsewhere, admin::proto::Keeping& keeping) const {
@@ -252,15 +266,28 @@ KeptCuts::~KeptCuts() {
   for (const auto& [number, saver] : savers_) store_.remove_observer(saver);
 }
 
+KeptCuts::Found KeptCuts::read(env::Disk& disk, const std::string& folder, std::uint64_t store_id,
+                               Lsn in_volumes, const ship::KeptCuts& stored) {
+  Found found{disk.list(folder).has_value()};
+  for (const ship::proto::KeptCut& kept : stored) {
+    const std::uint64_t number = kept.held().cut().name().number();
+    const std::string path = folder + "/" + Layer::name_of(number);
+    found.cuts[number] = {load_layer(disk, path, store_id, in_volumes, Lsn{kept.held().lsn()}),
+                          disk.open(path + kMarkedSuffix, env::OpenMode::kExisting).has_value()};
+  }
+  return found;
+}
+
 Status KeptCuts::open(ship::KeptCuts& stored) {
-  has_leftovers_ = env_.disk.list(folder_).has_value();
+  Found found = std::exchange(found_, {});
+  has_leftovers_ = found.has_folder;
   ship::KeptCuts sound;
   for (const ship::proto::KeptCut& kept : stored) {
-    auto layer = load(kept.held());
+    auto& [layer, has_marks] = found.cuts[kept.held().cut().name().number()];
     if (is_disk_error(layer)) TRY(layer);
     if (layer) {
       add(kept, std::move(*layer));
-      savers_.at(kept.held().cut().name().number())->look_for_marks();
+      savers_.at(kept.held().cut().name().number())->set_has_marks(has_marks);
       *sound.Add() = kept;
     } else {
       env_.log.error("{}: this copy can no longer go back to cut {}: {}", folder_,
@@ -269,24 +296,6 @@ Status KeptCuts::open(ship::KeptCuts& stored) {
   }
   stored = std::move(sound);
   return {};
-}
-
-Result<std::optional<Layer>> KeptCuts::load(const ship::proto::HeldCut& held) const {
-  auto layer = Layer::open(env_.disk, folder_ + "/" + Layer::name_of(held.cut().name().number()));
-  // The journal's tail also passes what has only gone to staging.
-  const Lsn in_volumes = std::min(store_.tail(), store_.imaged());
-  if (!layer && layer.error().code == ENOENT) {
-    if (in_volumes <= Lsn{held.lsn()}) return std::nullopt;
-    return fail("its file is gone");
-  }
-  TRY(layer);
-  const proto::LayerHeader& header = layer->header();
-  if (header.store_id() != store_.id() || header.lsn() != held.lsn()) {
-    return fail("its file is of another disk");
-  }
-  if (layer->covered() < in_volumes) return fail("the volumes have changed without its file");
-  TRY(layer->recover_tail());
-  return std::move(*layer);
 }
 
 void KeptCuts::add(const ship::proto::KeptCut& kept, std::optional<Layer> layer, Lsn from) {

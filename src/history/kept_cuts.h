@@ -23,10 +23,23 @@ struct WayBack {
 
 class KeptCuts {
  public:
+  struct Found {
+    struct Cut {
+      Result<std::optional<Layer>> layer = fail("its file was not read");
+      bool has_marks = false;
+    };
+    bool has_folder = false;
+    std::map<std::uint64_t, Cut> cuts;  // By number.
+  };
+
+  // The store's facts are as in history/recovery.h. Blocks. Any thread.
+  static Found read(env::Disk& disk, const std::string& folder, std::uint64_t store_id,
+                    Lsn in_volumes, const ship::KeptCuts& stored);
   KeptCuts(env::Env env, store::Store& store, std::string folder);
   ~KeptCuts();
 
-  // Before the store applies anything. Takes out of `stored` each cut whose layer is lost. Blocks.
+  void set_found(Found found) { found_ = std::move(found); }  // For open().
+  // Before the store applies anything. Takes out of `stored` each cut whose layer is lost.
   Status open(ship::KeptCuts& stored);
   // Keeps just these from now on. Call it once they are stored, before the apply limit passes them.
   // A borrowed one also stays while it is `wanted`, since it may not be stored yet.
@@ -60,7 +73,6 @@ class KeptCuts {
   struct Return;
 
   Result<std::vector<Return>> find(const std::vector<wire::Parting>& cuts) const;
-  Result<std::optional<Layer>> load(const ship::proto::HeldCut& held) const;
   void add(const ship::proto::KeptCut& kept, std::optional<Layer> layer, Lsn from = {});
   void watch();
 
@@ -68,6 +80,7 @@ class KeptCuts {
   store::Store& store_;
   std::string folder_;
   std::map<std::uint64_t, std::shared_ptr<Saver>> savers_;  // By cut number.
+  Found found_;
   bool has_leftovers_ = false;
   bool is_watching_ = false;
   std::unique_ptr<env::Timer> watch_timer_;

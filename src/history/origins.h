@@ -4,7 +4,6 @@
 #include <map>
 
 #include "base/ids.h"
-#include "env/disk.h"
 
 namespace tidemark::history {
 
@@ -15,8 +14,5 @@ struct Origins {
 
   std::uint64_t serial_of(VolumeId id) const { return serials.contains(id) ? serials.at(id) : 0; }
 };
-
-// Of the store that has just been recovered in `folder`. Blocks.
-Result<Origins> read_origins(env::Disk& disk, const std::string& folder);
 
 }  // namespace tidemark::history

@@ -18,6 +18,7 @@ constexpr std::uint64_t kMaxMemoryBytes = 96 * kMiB;
 constexpr std::uint64_t kSheddingMemoryBytes = kMaxMemoryBytes + 4 * kMiB;
 // What its own disk lacks, and half a record, cannot be shed. Past this it is refused.
 constexpr std::uint64_t kRefusingMemoryBytes = 4 * kMaxMemoryBytes;
+constexpr const char* kPiecesSuffix = "-pieces";
 constexpr const char* kStarved = "its processor is starved";
 constexpr const char* kMemoryIsFull = "its memory for tails is full";
 constexpr std::uint64_t kAmpleMemoryBytes = kMaxMemoryBytes / 2;  // Past it, runs go to files.
@@ -35,6 +36,12 @@ std::uint64_t id_of(const std::string& name) {
   std::uint64_t id = 0;
   std::from_chars(name.data(), name.data() + name.size(), id, 16);
   return id;
+}
+
+// The disk's own shards come first: tails leave it while there is still room for two journals.
+LongTail::Place place_in(const std::string& folder, std::uint64_t id, std::uint64_t journal_bytes) {
+  return {fmt::format("{}/{:x}", folder, id), fmt::format("{}{}/{:x}", folder, kPiecesSuffix, id),
+          2 * journal_bytes};
 }
 
 // A stand-in may have shipped records of a fenced tail that the shard's disk lacks. So a key that
@@ -65,13 +72,7 @@ Keeper::Keeper(env::Env env, std::string node, std::string folder, std::set<std:
       events_(std::move(events)),
       pulse_(env, [this] { on_pulse(); }),
       sweep_timer_(env.loop.timer([this] { sweep(); })),
-      load_timer_(env.loop.timer([this] {
-        worker_->compute([this] { return load(); },
-                         [this](Result<Loaded> loaded) {
-                           on_loaded(std::move(loaded));
-                           if (has_loaded_) events_.on_orphans();
-                         });
-      })),
+      load_timer_(env.loop.timer([this] { load(); })),
       worker_(env.loop.worker("tails", env::Priority::kBackground)),
       room_(env, *worker_, folder_ + "-probe", [this] { return bytes_to_fence(); }),
       callers_(env.network, kKeeperService,
@@ -82,13 +83,12 @@ Keeper::Keeper(env::Env env, std::string node, std::string folder, std::set<std:
                   on_request(caller, std::move(request), std::move(body));
                 },
                 [this](wire::CallerId caller) { part_from(caller); }}) {
-  on_loaded(load());
+  load();
 }
 
 // The pieces of a tail that was not saved are of no use.
-void Keeper::remove_stray_pieces() {
-  for (const std::string& name :
-       env_.disk.list(pieces_folder()).value_or(std::vector<std::string>{})) {
+void Keeper::remove_stray_pieces(const std::vector<std::string>& names) {
+  for (const std::string& name : names) {
     const std::uint64_t id = id_of(name);
     if (tails_.contains(id) || unusable_.contains(id)) continue;
     worker_->run(
@@ -96,26 +96,31 @@ void Keeper::remove_stray_pieces() {
   }
 }
 
-// The disk's own shards come first: tails leave it while there is still room for two journals.
 LongTail::Place Keeper::place_of(std::uint64_t id) const {
-  return {fmt::format("{}/{:x}", folder_, id), fmt::format("{}/{:x}", pieces_folder(), id),
-          2 * journal_bytes_};
+  return place_in(folder_, id, journal_bytes_);
 }
 
-Result<Keeper::Loaded> Keeper::load() const {
-  const auto names = env_.disk.list(folder_);
-  if (names ? names->empty() : names.error().code == ENOENT) return Loaded{};
-  TRY(names);
-  TRY(env_.disk.sync_folder(folder_));
-  Loaded loaded;
-  for (const std::string& name : *names) {
-    const std::uint64_t id = id_of(name);
-    if (place_of(id).file != folder_ + "/" + name) continue;
-    auto tail = LongTail::load(env_.disk, *worker_, place_of(id));
-    if (!tail && env::is_shortage(tail.error())) return std::unexpected(tail.error());
-    loaded.emplace(id, std::move(tail));
-  }
-  return loaded;
+void Keeper::load() {
+  auto read = [&disk = env_.disk, &worker = *worker_, folder = folder_,
+               journal_bytes = journal_bytes_]() -> Result<Loaded> {
+    Loaded loaded{.pieces = disk.list(folder + kPiecesSuffix).value_or(std::vector<std::string>{})};
+    const auto names = disk.list(folder);
+    if (names ? names->empty() : names.error().code == ENOENT) return loaded;
+    TRY(names);
+    TRY(disk.sync_folder(folder));
+    for (const std::string& name : *names) {
+      const LongTail::Place place = place_in(folder, id_of(name), journal_bytes);
+      if (place.file != fmt::format("{}/{}", folder, name)) continue;
+      auto tail = LongTail::load(disk, worker, place);
+      if (!tail && env::is_shortage(tail.error())) return std::unexpected(tail.error());
+      loaded.tails.emplace(id_of(name), std::move(tail));
+    }
+    return loaded;
+  };
+  worker_->compute(read, [this](Result<Loaded> loaded) {
+    on_loaded(std::move(loaded));
+    if (!orphans().empty()) events_.on_orphans();
+  });
 }
 
 void Keeper::on_loaded(Result<Loaded> loaded) {
@@ -127,7 +132,7 @@ void Keeper::on_loaded(Result<Loaded> loaded) {
   if (!loaded) {
     return env_.log.error("cannot use the fenced tails in {}: {}", folder_, loaded.error().message);
   }
-  for (auto& [id, tail] : *loaded) {
+  for (auto& [id, tail] : loaded->tails) {
     if (tails_.contains(id)) continue;  // It was saved meanwhile.
     if (tail) {
       tails_[id] = {.tail = std::move(*tail), .place = Kept::kSaved};
@@ -136,8 +141,8 @@ void Keeper::on_loaded(Result<Loaded> loaded) {
       unusable_.insert(id);
     }
   }
-  if (!loaded->empty()) sweep_timer_->set(kSweepInterval);
-  remove_stray_pieces();
+  if (!loaded->tails.empty()) sweep_timer_->set(kSweepInterval);
+  remove_stray_pieces(loaded->pieces);
 }
 
 std::vector<std::uint64_t> Keeper::orphans() const {

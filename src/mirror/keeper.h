@@ -30,8 +30,8 @@ class Keeper {
     Callback<const std::string&, const Custody&> on_key;  // As just read, with its shard.
   };
 
-  // Loads the fenced tails in `folder`, which blocks. A journal's size sets the scale of its
-  // bounds.
+  // Begins to load the fenced tails in `folder`. A journal's size sets the scale of its bounds. No
+  // job needs it to live on, so the loop may be an env::LooseWorkers.
   Keeper(env::Env env, std::string node, std::string folder, std::set<std::string> site_nodes,
          std::uint64_t journal_bytes, Events events);
 
@@ -55,10 +55,13 @@ class Keeper {
     std::vector<wire::CallerId> fencers;  // Waiting until it is saved.
   };
 
-  using Loaded = std::map<std::uint64_t, Result<std::unique_ptr<LongTail>>>;
-  Result<Loaded> load() const;  // Blocks, and may run on any thread.
+  struct Loaded {
+    std::map<std::uint64_t, Result<std::unique_ptr<LongTail>>> tails;
+    std::vector<std::string> pieces;  // The names of their folders.
+  };
+  void load();
   void on_loaded(Result<Loaded> loaded);
-  void remove_stray_pieces();
+  void remove_stray_pieces(const std::vector<std::string>& names);
   void on_request(wire::CallerId caller, proto::ToKeeper request, Bytes body);
   Status serve(wire::CallerId caller, proto::ToKeeper request, Bytes body);
   Status extend(Kept& kept, proto::ToKeeper request, Bytes body);
@@ -75,7 +78,6 @@ class Keeper {
   std::uint64_t bytes_to_fence() const;
   bool has_room_for(LongTail& tail) const;
   void drop(std::uint64_t id);
-  std::string pieces_folder() const { return folder_ + "-pieces"; }
   LongTail::Place place_of(std::uint64_t id) const;
 
   env::Env env_;

@@ -17,8 +17,9 @@ class Host : public nbd::Catalog, private group::Follower {
     std::function<Status(const config::Config&)> begin = check;
     std::function<void()> before_change = [] {};
     std::function<void()> after_change = [] {};  // The first config too.
+    // These two are as in Node::Events.
     std::function<void(admin::proto::NodeStatus&)> describe = [](auto&) {};
-    std::function<void()> make_room = [] {};  // These two as in Node::Events.
+    std::function<void(Callback<>)> make_room = [](Callback<> done) { done(); };
   };
 
   // It overwrites `config`, which must outlive it.

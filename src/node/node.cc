@@ -119,7 +119,8 @@ void Node::make_shards(bool may_block) {
               [this] { env_.loop.post(lifetime_.guard([this] { answer_settled_orders(); })); },
               [this]() -> source::SourceSite& { return source(); },
               [this] { return membership_ && membership_->is_cut_off(); },
-              [this](const wire::SiteRecord& news) { membership_->learn(news); }, keepers_},
+              [this](const wire::SiteRecord& news) { membership_->learn(news); }, keepers_,
+              events_.make_room},
           may_block);
       wire::raise(stored_record_, shard->stored_record());
       shards_[name] = std::move(shard);
@@ -228,7 +229,7 @@ void Node::on_record() {
                   "; {} promoted site {} at cut {}, at {:%FT%TZ}", epoch.promoted_by(),
                   epoch.source_site(), epoch.parent_cut().number(),
                   fmt::gmtime(std::clamp<std::time_t>(epoch.promoted_at_unix_s(), 0, UINT32_MAX))));
-    if (role == wire::Role::kSource) events_.make_room();
+    if (role == wire::Role::kSource) events_.make_room([] {});
     for (auto& [name, shard] : shards_) shard->leave_epoch(record());
     source_.reset();
   }
@@ -256,7 +257,7 @@ void Node::wait_for_members() {
 
 source::SourceSite& Node::source() {
   if (!source_) {
-    source_.emplace(env_, config_, self_, keeper_, record(),
+    source_.emplace(loose_.within(env_), config_, self_, keeper_, record(),
                     [this](const wire::SiteRecord& news) { membership_->learn(news); });
     if (ordered_epoch_ == record().epoch().number()) source_->confirmation().note_promotion();
     on_leader();
@@ -460,7 +461,7 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
     } else if (const Status same = admin::check_as_seen(request, status({})); !same) {
       refusal = same.error().message;
     } else if (request.has_freeze()) {
-      events_.make_room();
+      events_.make_room([] {});
       membership_->freeze_commits();
     } else if (request.has_confirm()) {
       if (source_ && request.confirm() == record().epoch().number()) {
@@ -475,7 +476,7 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       note_promotion(request.propose().epoch());
       if (request.propose().is_without_etcd()) membership_->freeze_commits();
       suspense_->begin(request.propose(), kWaitForTheOrder);
-      return vote(caller, request);
+      return events_.make_room(lifetime_.guard([=, this] { vote(caller, request); }));
     } else {
       WaitingOrder waiting{caller, request.id()};
       for (const auto& [name, shard] : shards_) {

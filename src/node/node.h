@@ -29,7 +29,8 @@ class Node : public nbd::Catalog {
  public:
   struct Events {
     std::function<void(admin::proto::NodeStatus&)> describe;  // Adds what only the host knows.
-    std::function<void()> make_room;  // Its site is about to be promoted, or is.
+    // Its site is about to be promoted, or is. Calls back once the disk has room, perhaps at once.
+    std::function<void(Callback<>)> make_room;
   };
 
   // Opens the stores, which blocks. `config` and `keeper` outlive it. Destroying it is like a kill.
@@ -113,7 +114,8 @@ class Node : public nbd::Catalog {
   std::optional<ForgottenDetaches> detaches_;      // With replication.
   std::optional<Vigil> vigil_;                     // With replication.
   std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.
-  std::optional<source::SourceSite> source_;       // Of that epoch.
+  env::LooseWorkers loose_{env_.loop};
+  std::optional<source::SourceSite> source_;  // Of that epoch.
   history::Keepers keepers_;
   std::map<std::string, std::unique_ptr<Shard>> shards_;
   std::map<std::string, Shard*> shard_of_volume_;

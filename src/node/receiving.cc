@@ -50,7 +50,7 @@ Status Receiving::follow() {
     copy_.change_role(copy_.why_not_serving());
     return {};
   }
-  if (!copy_.take_store()) return {};
+  if (!take_store()) return {};
   if (state().diverged_epoch() != 0 && !state().has_fork()) {  // 0.1.0 began this rejoin.
     proto::Fork& fork = *state().mutable_fork();
     *fork.mutable_layout() = copy_.layout();
@@ -130,7 +130,7 @@ void Receiving::judge_folder() {
 }
 
 Status Receiving::drain() {
-  if (!replica_ && !copy_.take_store()) return {};
+  if (!replica_ && !take_store()) return {};
   if (!replica_) TRY(start());
   copy_.hang_up();
   is_draining_ = true;
@@ -162,6 +162,19 @@ std::optional<Promoting::Cuts> Receiving::cut_to_promote() const {
     held->mutable_source_position()->set_lsn(UINT64_MAX);
   }
   return held.transform([&](const HeldCut& last) { return Promoting::Cuts{last, kept}; });
+}
+
+bool Receiving::take_store() {
+  if (state().diverged_epoch() == 0) return copy_.take_store();
+  rejoin::Remains::Options options{
+      .layout = state().fork().layout(),
+      .listed_until = state().has_fork() ? Lsn{state().fork().begin()} : store().head(),
+      .set_aside = copy_.disk.set_aside()};
+  const auto backlog = copy_.take_store_with(rejoin::Remains::wants(
+      copy_.env.loop, store(), options, copy_.disk.backlog_folder(state().diverged_epoch())));
+  if (!backlog) return false;
+  remains_ = rejoin::Remains::open(copy_.env.loop, store(), std::move(options), *backlog, {});
+  return true;
 }
 
 Status Receiving::start() {
@@ -204,17 +217,6 @@ Status Receiving::start() {
                       wire::began_with(copy_.record.epoch(), copy_.shard.name));
     done(none);
   };
-  if (state().diverged_epoch() != 0) {
-    auto remains = rejoin::Remains::open(
-        copy_.env, store(),
-        {.chain_folder = disk.backlog_folder(state().diverged_epoch()),
-         .layout = state().fork().layout(),
-         .listed_until = state().has_fork() ? Lsn{state().fork().begin()} : store().head(),
-         .set_aside = disk.set_aside()},
-        {});
-    TRY(remains);
-    remains_ = std::move(*remains);
-  }
 
   auto replica = standby::Replica::start(copy_.env, store(), copy_.terms(),
                                          is_second_copy ? "" : copy_.other_copy(),

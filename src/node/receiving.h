@@ -37,7 +37,8 @@ class Receiving : public Role {
 
  private:
   bool is_current() const { return replica_ && replica_->terms().epoch.number() == copy_.epoch(); }
-  Status start();  // On the stored record and image.
+  bool take_store();  // As in Copy. It also opens the remains, if there are any.
+  Status start();     // On the stored record and image.
   bool is_of_last_epoch() const;
   // Before the stream may write to adopted files that are new to this copy.
   Status take_new_files(const ship::proto::Layout& next);

@@ -5,7 +5,6 @@
 
 #include "admin/problem_code.h"
 #include "base/rules.h"
-#include "group/edition.h"
 #include "mirror/handover.h"
 #include "node/layouts.h"
 #include "ship/layout.h"
@@ -24,15 +23,22 @@ Status Serving::follow() {
     if (is_serving()) volumes_->follow_owners();
     return {};
   }
-  if (!copy_.take_store()) return {};
+  std::optional<backlog::Folder> backlog;
+  if (copy_.config.replicate) {
+    backlog =
+        copy_.take_store_with(copy_.backlog_to_ship(copy_.epoch(), Lsn{state().epoch_begin()}));
+    if (!backlog) return {};
+  } else if (!copy_.take_store()) {
+    return {};
+  }
   if (follow_configured_volumes(copy_)) {
     copy_.change_role({});
     return {};
   }
-  return copy_.config.replicate ? start(false) : start_unreplicated();
+  return backlog ? start(*backlog, false) : start_unreplicated();
 }
 
-Status Serving::start(bool is_just_promoted) {
+Status Serving::start(const backlog::Folder& backlog, bool is_just_promoted) {
   ShardDisk& disk = copy_.disk;
   disk.history().begin_serving();
   auto later = [this](auto act) {
@@ -51,11 +57,10 @@ Status Serving::start(bool is_just_promoted) {
     *owed.mutable_position() = state().owed();
   }
   auto primary = source::Primary::start(
-      copy_.env, store(), copy_.events.source(),
+      disk.loose_env(), store(), copy_.events.source(),
       {.shard = copy_.shard,
        .folder = disk.folder(),
-       .backlog_folder = disk.backlog_folder(copy_.epoch()),
-       .epoch_begin = Lsn{state().epoch_begin()},
+       .backlog = backlog,
        .past = is_just_promoted ? Past::kJustPromoted
                : is_unnoted     ? Past::kNeverNoted
                                 : Past::kAny,
@@ -136,15 +141,12 @@ void Serving::hand_over() {
 Status Serving::start_unreplicated() {
   // Its seal would stand, so the others would commit cuts without its writes. Nor could it be
   // fenced.
-  const auto backlog = copy_.env.disk.list(copy_.disk.backlog_folder(copy_.epoch()));
-  // Only a group that replicates has a config of its own.
-  const bool has_config = group::load_edition(copy_.env.disk, copy_.node.data_dir).has_value();
-  if (backlog || has_config || copy_.epoch() > 1) {
+  if (copy_.disk.was_replicated().value_or(false) || copy_.epoch() > 1) {
     return fail(
         "it has been replicated, so it cannot serve with replication.enabled = false: turn that on "
         "again, and restart this node");
   }
-  if (backlog.error().code != ENOENT) return std::unexpected(backlog.error());
+  TRY(copy_.disk.was_replicated());
   primary_ = source::Primary::start_unreplicated(copy_.env, store());
   volumes_.emplace(copy_, *primary_);
   on_serving();

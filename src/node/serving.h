@@ -13,7 +13,7 @@ class Serving : public Role {
 
   Status follow() override;
   // Starts on the store as it is open. follow() does it, except right after a promotion.
-  Status start(bool is_just_promoted);
+  Status start(const backlog::Folder& backlog, bool is_just_promoted);
   bool is_settled() const override;
   void on_store_progress() override;
   void leave(const Error& reason) override;

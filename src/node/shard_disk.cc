@@ -1,8 +1,11 @@
 #include "node/shard_disk.h"
 
+#include <cerrno>
 #include <filesystem>
 
 #include "env/presence.h"
+#include "group/edition.h"
+#include "history/findings.h"
 #include "node/found_data.h"
 #include "node/layouts.h"
 #include "node/older_rollbacks.h"
@@ -21,24 +24,50 @@ bool has_ended(const proto::Rebuild& rebuild, const store::Store& store) {
   return rebuild.has_end() && store.imaged() >= Lsn{rebuild.end()};
 }
 
+std::string data_dir_of(const store::Options& options) {
+  return std::filesystem::path(options.folder).parent_path().parent_path();
+}
+
+std::string backlog_folder_in(const std::string& folder, std::uint64_t epoch) {
+  return fmt::format("{}/backlog/epoch-{}", folder, epoch);
+}
+
+Result<store::pb::Superblock> peek_superblock(env::Disk& disk, const store::Options& options) {
+  const std::string path = options.folder + "/superblock";
+  const auto file = disk.open(path, env::OpenMode::kExisting);
+  TRY(file);
+  return store::SuperblockFile(*file, path).peek();
+}
+
+// Only a group that replicates has a config of its own.
+Result<bool> shows_replication(env::Disk& disk, const store::Options& options) {
+  const auto backlog = disk.list(backlog_folder_in(options.folder, 1));
+  if (backlog || group::load_edition(disk, data_dir_of(options))) return true;
+  if (backlog.error().code != ENOENT) TRY(backlog);
+  return false;
+}
+
 // Before the store opens, which notes each volume's size for good.
 Status check_new_sizes(env::Disk& disk, const store::Options& options) {
   if (std::ranges::all_of(options.volumes, &std::string::empty, &store::VolumeSpec::path))
     return {};
-  const std::string path = options.folder + "/superblock";
-  store::pb::Superblock known;
-  if (const auto file = disk.open(path, env::OpenMode::kExisting)) {
-    known = store::SuperblockFile(*file, path).peek().value_or(known);
-  }
-  const std::string data_dir = std::filesystem::path(options.folder).parent_path().parent_path();
+  const auto known = peek_superblock(disk, options).value_or(store::pb::Superblock{});
   for (const store::VolumeSpec& volume : options.volumes) {
     if (std::ranges::count(known.volumes(), volume.name, &store::pb::Volume::name) > 0) continue;
-    TRY(check_may_be_larger(disk, data_dir, volume));
+    TRY(check_may_be_larger(disk, data_dir_of(options), volume));
   }
   return {};
 }
 
 }  // namespace
+
+struct ShardDisk::Opened {
+  store::Store::Recovered recovered;
+  proto::ShardState state;
+  history::Findings history;
+  std::set<std::string> occupied;
+  Result<bool> was_replicated;
+};
 
 ShardDisk::ShardDisk(env::Env env, const config::Config& config, const config::Node& node,
                      const config::Shard& shard, Callback<> on_progress, Callback<Error> on_failure,
@@ -71,17 +100,28 @@ void ShardDisk::follow_config(const config::Node& node) {
 bool ShardDisk::exists() const { return env::has_folder(env_.disk, folder_).value_or(true); }
 
 env::Env ShardDisk::store_env() {
-  return {env_.clock, workers_.emplace(env_.loop), env_.disk, env_.network, env_.etcd, env_.log};
+  return {env_.clock, *workers_, env_.disk, env_.network, env_.etcd, env_.log};
 }
 
-Result<ShardDisk::Opened> ShardDisk::open_files(env::Env env, const store::Options& options) {
+Result<ShardDisk::Opened> ShardDisk::open_files(env::Env env, const store::Options& options,
+                                                bool replicates) {
   TRY(check_new_sizes(env.disk, options));
   TRY(store::claim(env.disk, options.folder));
   auto recovered = store::Store::recover(env, options);
   TRY(recovered);
-  auto origins = history::read_origins(env.disk, options.folder);
-  TRY(origins);
-  Opened opened{std::move(*recovered), std::move(*origins)};
+  Opened opened{std::move(*recovered)};
+  const auto superblock = peek_superblock(env.disk, options);
+  TRY(superblock);
+  proto::ShardState& state = opened.state;
+  if (!superblock->state().empty()) {
+    if (!state.ParseFromString(superblock->state())) return fail("its state cannot be parsed");
+    TRY(wire::check_format("its state", state.format(), kStateFormat));
+  }
+  auto findings = history::read_folder(env.disk, options.folder, *superblock,
+                                       is_a_cut(state.image()) ? state.kept() : ship::KeptCuts{});
+  TRY(findings);
+  opened.history = std::move(*findings);
+  opened.was_replicated = replicates ? true : shows_replication(env.disk, options);
   for (const store::VolumeSpec& volume : options.volumes) {
     if (!volume.path.empty() && store::holds_data(env.disk, volume.path)) {
       opened.occupied.insert(volume.name);
@@ -92,32 +132,37 @@ Result<ShardDisk::Opened> ShardDisk::open_files(env::Env env, const store::Optio
 
 Status ShardDisk::open_now() {
   has_had_role_ = false;
-  return adopt(open_files(store_env(), options_));
+  workers_.emplace(env_.loop);
+  return adopt(open_files(store_env(), options_, config_.replicate));
 }
 
 void ShardDisk::open(Job meanwhile, Callback<Status> done) {
   is_opening_ = true;
   lifetime_.renew();
+  backlog_.reset();
   if (!store_) return recover(std::move(meanwhile), std::move(done));
   store_->set_events({});
-  workers_->halt([this, meanwhile = std::move(meanwhile), done = std::move(done)]() mutable {
+  auto close = [this, meanwhile = std::move(meanwhile), done = std::move(done)]() mutable {
     errands_.reset();
     drill_notes_ = history_->drill_notes();
     history_.reset();
     mender_.reset();
     store_.reset();
     recover(std::move(meanwhile), std::move(done));
-  });
+  };
+  workers_->halt(
+      [this, close = std::move(close)]() mutable { loose_.after_stragglers(std::move(close)); });
 }
 
 void ShardDisk::recover(Job meanwhile, Callback<Status> done) {
   has_had_role_ = false;
+  workers_.emplace(env_.loop);
   opener_ = env_.loop.worker("open", env::Priority::kBackground);
   opener_->compute(
-      [env = store_env(), options = options_,
+      [env = store_env(), options = options_, replicates = config_.replicate,
        meanwhile = std::move(meanwhile)]() -> Result<Opened> {
         if (meanwhile) TRY(meanwhile());
-        return open_files(env, options);
+        return open_files(env, options, replicates);
       },
       [this, done = std::move(done)](Result<Opened> opened) mutable {
         opener_.reset();
@@ -131,11 +176,8 @@ Status ShardDisk::adopt(Result<Opened> opened) {
   TRY(opened);
   auto store = opened->recovered();
   occupied_ = std::move(opened->occupied);
-  state_.Clear();
-  if (!store->state().empty()) {
-    if (!state_.ParseFromString(store->state())) return fail("its state cannot be parsed");
-    TRY(wire::check_format("its state", state_.format(), kStateFormat));
-  }
+  was_replicated_ = opened->was_replicated;
+  state_ = std::move(opened->state);
   state_.set_format(kStateFormat);
   move_rollbacks_into_layout(state_);
   store_ = std::move(store);
@@ -144,13 +186,13 @@ Status ShardDisk::adopt(Result<Opened> opened) {
     store_->hold_adopted_files();
   }
   mender_ = std::make_unique<mend::Mender>(
-      mend::Copy{env_, *store_, config_, node_, shard_, folder_, standing_});
+      mend::Copy{store_env(), *store_, config_, node_, shard_, folder_, standing_});
   history_ = std::make_unique<history::Keeper>(
-      env_, *store_, config_, node_, shard_, folder_,
+      store_env(), *store_, config_, node_, shard_, folder_,
       [this]() -> const auto& { return state_.layout(); },
       std::bind_front(&ShardDisk::has_other_file, this), keepers_);
   history_->drill_notes() = drill_notes_;
-  if (Status loaded = history_->load(std::move(opened->origins)); !loaded) {
+  if (Status loaded = history_->load(std::move(opened->history)); !loaded) {
     history_.reset();
     mender_.reset();
     store_.reset();
@@ -314,12 +356,34 @@ void ShardDisk::save_state(Callback<> done) {
 }
 
 void ShardDisk::run(Job job, Callback<Status> done) {
-  if (!errands_) errands_ = workers_->worker("folders", env::Priority::kBackground);
-  errands_->compute(std::move(job), lifetime_.guard(std::move(done)));
+  auto begin = [this, job = std::move(job), done = std::move(done)]() mutable {
+    if (!errands_) errands_ = workers_->worker("folders", env::Priority::kBackground);
+    errands_->compute(std::move(job), lifetime_.guard(std::move(done)));
+  };
+  loose_.after_stragglers(lifetime_.guard(std::move(begin)));
+}
+
+void ShardDisk::read_backlog(backlog::Wanted wanted, Callback<Status> done) {
+  const auto found = std::make_shared<std::optional<backlog::Folder>>();
+  auto read = [&disk = env_.disk, wanted = std::move(wanted), found]() -> Status {
+    auto folder = backlog::open_folder(disk, wanted);
+    TRY(folder);
+    *found = std::move(*folder);
+    return {};
+  };
+  run(read, [this, found, done = std::move(done)](const Status& status) mutable {
+    backlog_ = std::move(*found);
+    done(status);
+  });
+}
+
+std::optional<backlog::Folder> ShardDisk::take_backlog(const backlog::Wanted& wanted) {
+  if (backlog_ && !backlog_->suits(wanted)) backlog_.reset();
+  return std::exchange(backlog_, std::nullopt);
 }
 
 std::string ShardDisk::backlog_folder(std::uint64_t epoch) const {
-  return fmt::format("{}/backlog/epoch-{}", folder_, epoch);
+  return backlog_folder_in(folder_, epoch);
 }
 
 ShardDisk::Job ShardDisk::backlog_removal() const {

@@ -5,7 +5,9 @@
 #include <set>
 #include <string>
 
+#include "backlog/folder.h"
 #include "config/config.h"
+#include "env/loose_workers.h"
 #include "env/worker_group.h"
 #include "history/keeper.h"
 #include "mend/mender.h"
@@ -37,6 +39,15 @@ class ShardDisk {
   void open(Job meanwhile, Callback<Status> done);
   // Gives the store to a role. False if one has had it since it was opened.
   bool take() { return !std::exchange(has_had_role_, true); }
+  bool is_taken() const { return has_had_role_; }
+  // For the parts of a role that use the disk. The role ends at once, and what they leave running
+  // ends before the folder is next touched.
+  env::Env loose_env() { return loose_.within(env_); }
+  // Reads a backlog off the loop, and keeps it for take_backlog() while this store is open.
+  void read_backlog(backlog::Wanted wanted, Callback<Status> done);
+  std::optional<backlog::Folder> take_backlog(const backlog::Wanted& wanted);
+  // Whether the node had a sign of replication when the store was opened. Only with that off.
+  Result<bool> was_replicated() const { return was_replicated_; }
   // The store gets the config's present volumes when it is next opened, as it is for a new role.
   void follow_config(const config::Node& node);
   const std::vector<store::VolumeSpec>& volumes() const { return options_.volumes; }
@@ -86,13 +97,9 @@ class ShardDisk {
   Keep keep_for_carry_back();
 
  private:
-  struct Opened {
-    store::Store::Recovered recovered;
-    history::Origins origins;
-    std::set<std::string> occupied;
-  };
+  struct Opened;
 
-  static Result<Opened> open_files(env::Env env, const store::Options& options);
+  static Result<Opened> open_files(env::Env env, const store::Options& options, bool replicates);
   env::Env store_env();
   void recover(Job meanwhile, Callback<Status> done);
   Status adopt(Result<Opened> opened);
@@ -112,7 +119,7 @@ class ShardDisk {
   Callback<Error> on_failure_;
   std::function<mend::Standing()> standing_;
   history::Keepers& keepers_;
-  std::optional<env::WorkerGroup> workers_;  // The store's.
+  std::optional<env::WorkerGroup> workers_;  // Of the store, the mender and the history.
   std::unique_ptr<env::Worker> errands_;     // One of those, made when it is first needed.
   std::unique_ptr<store::Store> store_;
   std::unique_ptr<mend::Mender> mender_;
@@ -121,6 +128,9 @@ class ShardDisk {
   std::shared_ptr<rejoin::SetAside> set_aside_;
   std::shared_ptr<rejoin::SetAside> unpromoted_;
   std::set<std::string> occupied_;
+  Result<bool> was_replicated_;
+  std::optional<backlog::Folder> backlog_;
+  env::LooseWorkers loose_{env_.loop};
   bool has_had_role_ = false;
   bool has_been_in_step_ = false;
   proto::ShardState state_;

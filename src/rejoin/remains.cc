@@ -2,7 +2,6 @@
 
 #include <cerrno>
 
-#include "backlog/spool_files.h"
 #include "base/rules.h"
 #include "ship/protocol.h"
 #include "wire/extents.h"
@@ -30,24 +29,26 @@ Remains::Remains(env::Loop& loop, store::Store& store, Options options,
                  std::shared_ptr<backlog::Chain> chain)
     : loop_(loop), store_(store), options_(std::move(options)), chain_(std::move(chain)) {}
 
-Result<std::unique_ptr<Remains>> Remains::open(env::Env env, store::Store& store, Options options,
-                                               Callback<Status> on_ready) {
+// A chain that has gone missing after the journal was applied must vouch for nothing.
+backlog::Wanted Remains::wants(env::Loop& loop, const store::Store& store, const Options& options,
+                               std::string chain_folder) {
+  return {
+      .options = {.folder = std::move(chain_folder), .random = loop.random()},
+      .applied = options.listed_until.value_or(std::max(store.scheduled(), options.epoch_begin)),
+      .ships = false};
+}
+
+std::unique_ptr<Remains> Remains::open(env::Loop& loop, store::Store& store, Options options,
+                                       const backlog::Folder& folder, Callback<Status> on_ready) {
   const bool is_complete = options.listed_until.has_value();
-  const Lsn from = std::max(store.scheduled(), options.epoch_begin);
-  // A chain that has gone missing after the journal was applied must vouch for nothing.
-  std::ignore = backlog::SpoolFiles::remove(env.disk, options.chain_folder);  // Nothing ships now.
-  const auto chain =
-      backlog::Chain::open(env.disk, {.folder = options.chain_folder, .random = env.loop.random()},
-                           options.listed_until.value_or(from));
-  TRY(chain);
-  auto remains = std::make_unique<Remains>(env.loop, store, std::move(options), *chain);
+  auto remains = std::make_unique<Remains>(loop, store, std::move(options), folder.chain);
   remains->is_ready_ = is_complete;
   if (is_complete) return remains;
 
   auto synced = std::make_shared<Status>();
-  store.add_observer(*chain, from);
+  store.add_observer(folder.chain, folder.wanted.applied);
   store.run_at(
-      store.head(), [chain = *chain, synced](store::Image&) { *synced = chain->sync(); },
+      store.head(), [chain = folder.chain, synced](store::Image&) { *synced = chain->sync(); },
       remains->lifetime_.guard([self = remains.get(), synced,
                                 on_ready = std::move(on_ready)]() mutable {
         // Else no checkpoint may pass the records, as only the chain's memory lists them.

@@ -7,7 +7,7 @@
 #include <memory>
 #include <string>
 
-#include "backlog/chain.h"
+#include "backlog/folder.h"
 #include "rejoin/set_aside.h"
 
 namespace tidemark::rejoin {
@@ -15,17 +15,18 @@ namespace tidemark::rejoin {
 class Remains {
  public:
   struct Options {
-    std::string chain_folder;
     ship::proto::Layout layout;  // As it was served.
     Lsn epoch_begin{};
     std::optional<Lsn> listed_until;  // If an earlier run has applied the journal: its end then.
     std::shared_ptr<SetAside> set_aside;  // If set, it gets each page before the caller does.
   };
 
+  static backlog::Wanted wants(env::Loop& loop, const store::Store& store, const Options& options,
+                               std::string chain_folder);
   // The store must be freshly opened. `on_ready` runs once the chain durably lists all; nothing
   // applied later is tracked.
-  static Result<std::unique_ptr<Remains>> open(env::Env env, store::Store& store, Options options,
-                                               Callback<Status> on_ready);
+  static std::unique_ptr<Remains> open(env::Loop& loop, store::Store& store, Options options,
+                                       const backlog::Folder& folder, Callback<Status> on_ready);
   Remains(env::Loop& loop, store::Store& store, Options options,
           std::shared_ptr<backlog::Chain> chain);
 

@@ -81,13 +81,13 @@ Reserve::Reserve(env::Env env, const std::string& data_dir)
       folder_(data_dir),
       path_(data_dir + kReserve),
       floor_(floor_at(data_dir)),
-      timer_(env.loop.timer([this] { take(); })) {
+      timer_(env.loop.timer([this] { take(); })),
+      worker_(env.loop.worker("reserve", env::Priority::kBackground)) {
   // On XFS even the node's socket needs room.
   if (env_.disk.free_bytes(folder_) == 0U) release();
 }
 
 void Reserve::keep(const admin::proto::NodeStatus& status) {
-  if (!worker_) worker_ = env_.loop.worker("reserve", env::Priority::kBackground);
   Room room = room_for(status);
   if (env_.clock.steady() < lent_until_) {
     room.to_hold = 0;
@@ -97,10 +97,10 @@ void Reserve::keep(const admin::proto::NodeStatus& status) {
   if ((room.needed == 0 && fitted_bytes_ == 0U) || std::exchange(is_fitting_, true)) return;
   fitted_bytes_ = room.needed;
   worker_->compute([this, room] { return fit_room_to_go_back(env_.disk, folder_, room); },
-                   [this](std::uint64_t lacking) {
+                   keeping_.guard([this](std::uint64_t lacking) {
                      is_fitting_ = false;
                      lacks_to_go_back_ = lacking;
-                   });
+                   }));
 }
 
 void Reserve::add_to_space_wanted(admin::proto::NodeStatus& status) const {
@@ -120,24 +120,31 @@ void Reserve::take() {
     const std::uint64_t bytes = size_for(env_.disk.free_bytes(folder_).value_or(0));
     return (*file)->allocate({0, bytes}) && bytes == kWantedBytes;
   };
-  worker_->compute(allocate, [this](const Result<bool>& is_whole) {
+  worker_->compute(allocate, keeping_.guard([this](const Result<bool>& is_whole) {
     is_missing_ = !is_whole && is_whole.error().code == ENOSPC;
     if (!is_whole.value_or(false)) timer_->set(kRetryDelay);
-  });
+  }));
 }
 
-void Reserve::lend() {
+void Reserve::lend(Callback<> done) {
   lent_until_ = env_.clock.steady() + kPromotionLength;
-  release();
-}
-
-// XFS frees the blocks of a removed file only later, so the file is cut short instead.
-void Reserve::release() {
   is_kept_ = is_missing_ = is_fitting_ = false;
   fitted_bytes_.reset();
   timer_->cancel();
-  worker_.reset();
-  if (!std::exchange(may_exist_, false)) return;
+  keeping_.renew();
+  if (!may_exist_ && lendings_ == 0) return done();
+  ++lendings_;
+  auto work = [this, is_needed = std::exchange(may_exist_, false)] {
+    if (is_needed) release();
+  };
+  worker_->run(work, [this, done = std::move(done)]() mutable {
+    --lendings_;
+    done();
+  });
+}
+
+// XFS frees the blocks of a removed file only later, so the file is cut short instead.
+void Reserve::release() const {
   for (const std::string& path : {path_, folder_ + kRoomToGoBack}) {
     const auto file = env_.disk.open(path, env::OpenMode::kExisting);
     if (!file || (*file)->size().value_or(0) == 0) continue;

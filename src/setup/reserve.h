@@ -15,8 +15,9 @@ class Reserve {
 
   // Takes the space as soon as the disk has it, unless it is lent. `status` is the node's own.
   void keep(const admin::proto::NodeStatus& status);
-  // The space is free when this returns, and stays so for as long as a promotion takes.
-  void lend();
+  // The space is free when `done` runs, perhaps at once, and stays so for as long as a promotion
+  // takes.
+  void lend(Callback<> done);
   // The last try found no room even for the least that a promotion needs.
   bool is_missing() const { return is_missing_; }
   // What must be freed before a promotion can go back to the kept cuts.
@@ -27,7 +28,7 @@ class Reserve {
 
  private:
   void take();
-  void release();
+  void release() const;  // Blocks.
 
   env::Env env_;
   std::string folder_;
@@ -39,9 +40,11 @@ class Reserve {
   std::uint64_t lacks_to_go_back_ = 0;
   Nanos lent_until_ = Nanos::min();
   bool may_exist_ = true;
+  int lendings_ = 0;  // Under way.
   bool is_missing_ = false;
   std::unique_ptr<env::Timer> timer_;
   std::unique_ptr<env::Worker> worker_;
+  Lifetime keeping_;
 };
 
 }  // namespace tidemark::setup

@@ -20,28 +20,22 @@ constexpr std::uint64_t kLeastJournalsToFold = 2;
 
 }  // namespace
 
-Result<std::unique_ptr<Outbox>> Outbox::open(env::Env env, store::Store& store, cut::Gate& gate,
-                                             backlog::Options options, Lsn epoch_begin) {
-  const Lsn limit = std::max(store.scheduled(), epoch_begin);
+backlog::Wanted Outbox::wants(const store::Store& store, backlog::Options options,
+                              Lsn epoch_begin) {
   options.yields_to_writes = rule_holds("no-write-waits-for-the-list-of-changes");
-  auto chain = backlog::Chain::open(env.disk, options, limit);
-  TRY(chain);
-  auto spool = backlog::Spool::open(env, store, options.folder, options.spool_bytes);
-  TRY(spool);
-  return std::make_unique<Outbox>(env, store, gate, std::move(*chain), std::move(*spool), limit);
+  return {std::move(options), std::max(store.scheduled(), epoch_begin)};
 }
 
-Outbox::Outbox(env::Env env, store::Store& store, cut::Gate& gate,
-               std::shared_ptr<backlog::Chain> chain, std::unique_ptr<backlog::Spool> spool,
-               Lsn limit)
+Outbox::Outbox(env::Env env, store::Store& store, cut::Gate& gate, const backlog::Folder& folder)
     : env_(env),
       store_(store),
       gate_(gate),
-      chain_(std::move(chain)),
+      chain_(folder.chain),
       jobs_(store, chain_),
-      spool_(std::move(spool)),
+      spool_(std::make_unique<backlog::Spool>(env, store, folder.spool, folder.spooled,
+                                              folder.wanted.options.spool_bytes)),
       summary_(chain_->summary()),
-      limit_(limit),
+      limit_(folder.wanted.applied),
       fuzzy_until_(store.head()),
       news_timer_(env.loop.timer([this] { pass_on_news(); })),
       space_timer_(env.loop.timer([this] {

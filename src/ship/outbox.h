@@ -10,6 +10,7 @@
 #include <memory>
 #include <optional>
 
+#include "backlog/folder.h"
 #include "backlog/jobs.h"
 #include "backlog/spool.h"
 #include "cut/gate.h"
@@ -21,10 +22,9 @@ namespace tidemark::ship {
 class Outbox {
  public:
   // `epoch_begin` is where this store became a source: all before it is applied, untracked.
-  static Result<std::unique_ptr<Outbox>> open(env::Env env, store::Store& store, cut::Gate& gate,
-                                              backlog::Options options, Lsn epoch_begin);
-  Outbox(env::Env env, store::Store& store, cut::Gate& gate, std::shared_ptr<backlog::Chain> chain,
-         std::unique_ptr<backlog::Spool> spool, Lsn limit);
+  static backlog::Wanted wants(const store::Store& store, backlog::Options options,
+                               Lsn epoch_begin);
+  Outbox(env::Env env, store::Store& store, cut::Gate& gate, const backlog::Folder& folder);
 
   store::Store& store() const { return store_; }
   cut::Gate& gate() const { return gate_; }

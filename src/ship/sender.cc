@@ -106,9 +106,12 @@ void Sender::begin_shipping(proto::Progress start) {
     standby_.send(std::move(message));
   };
   const auto volumes = std::views::keys(terms_.volumes);
-  haste_.worker().run([&finder = finder_, volumes = std::set(volumes.begin(), volumes.end()),
-                       seed = start.channel()] { finder.begin_channel(volumes, seed); },
-                      {});
+  auto begin = [volumes = std::set(volumes.begin(), volumes.end()),
+                seed = start.channel()](refer::Finder& finder) {
+    finder.begin_channel(volumes, seed);
+    return Status{};
+  };
+  haste_.worker().run([finder = finder_.access(), begin] { std::ignore = finder->use(begin); }, {});
   transmitter_ = std::make_unique<Transmitter>(
       env_, outbox_, allowance_, haste_.worker(), finder_, std::move(start), standby_clock_,
       Transmitter::Events{send, [this](const Error& error) { standby_.hang_up(error); },

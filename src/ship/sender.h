@@ -89,7 +89,7 @@ class Sender {
 
   env::Env env_;
   Outbox& outbox_;
-  refer::Finder& finder_;
+  env::Loan<refer::Finder> finder_;
   Terms terms_;
   Events events_;
   pace::Allowance allowance_;

@@ -30,11 +30,11 @@ Status take_out_references(Draft& draft, refer::Finder& finder, refer::Reach rea
   return {};
 }
 
-Result<env::Message> read_and_compress(Draft& draft, refer::Finder& finder, refer::Reach reach,
-                                       Compressor& compressor, int level) {
+Result<env::Message> read_and_compress(Draft& draft, env::Loan<refer::Finder>::Access& finder,
+                                       refer::Reach reach, Compressor& compressor, int level) {
   TRY(draft.read_journal());
   draft.bytes = draft.data.size();
-  TRY(take_out_references(draft, finder, reach));
+  TRY(finder.use([&](refer::Finder& lent) { return take_out_references(draft, lent, reach); }));
   draft.head.set_is_compressed(compressor.compress(draft.data, level));
   proto::ToStandby head;
   *head.mutable_batch() = std::move(draft.head);
@@ -49,8 +49,8 @@ std::uint64_t lowest_wanted_cut(const proto::Ack& ack) {
 }
 
 Transmitter::Transmitter(env::Env env, Outbox& outbox, pace::Allowance& allowance,
-                         env::Worker& worker, refer::Finder& finder, proto::Progress start,
-                         const PeerClock& standby_clock, Events events)
+                         env::Worker& worker, const env::Loan<refer::Finder>& finder,
+                         proto::Progress start, const PeerClock& standby_clock, Events events)
     : env_(env),
       allowance_(allowance),
       worker_(worker),
@@ -140,10 +140,10 @@ void Transmitter::encode(Draft draft) {
   auto shared = std::make_shared<Draft>(std::move(draft));
   auto took = std::make_shared<Nanos>();
   worker_.compute(
-      [=, &finder = finder_, reach = events_.reach(), compressor = compressor_,
+      [=, finder = finder_.access(), reach = events_.reach(), compressor = compressor_,
        level = effort_.zstd_level(), &clock = env_.clock] {
         const Nanos began = clock.steady();
-        auto message = read_and_compress(*shared, finder, reach, *compressor, level);
+        auto message = read_and_compress(*shared, *finder, reach, *compressor, level);
         *took = clock.steady() - began;
         return message;
       },

@@ -8,6 +8,7 @@
 
 #include <deque>
 
+#include "env/loan.h"
 #include "pace/client.h"
 #include "refer/finder.h"
 #include "ship/codec.h"
@@ -34,8 +35,8 @@ class Transmitter {
 
   // `worker` reads, searches and compresses. `finder` must have begun this channel there.
   Transmitter(env::Env env, Outbox& outbox, pace::Allowance& allowance, env::Worker& worker,
-              refer::Finder& finder, proto::Progress start, const PeerClock& standby_clock,
-              Events events);
+              const env::Loan<refer::Finder>& finder, proto::Progress start,
+              const PeerClock& standby_clock, Events events);
 
   // Call whenever there may be something to send, or room to send it.
   void pump();
@@ -72,7 +73,7 @@ class Transmitter {
   env::Env env_;
   pace::Allowance& allowance_;
   env::Worker& worker_;
-  refer::Finder& finder_;
+  const env::Loan<refer::Finder>& finder_;
   Events events_;
   Feed feed_;
   const PeerClock& standby_clock_;

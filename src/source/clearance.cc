@@ -123,8 +123,8 @@ std::optional<mirror::proto::Note> Clearance::shortfall() const {
 void Clearance::step() {
   if (stage_ == Stage::kEnded) return;
   if (stage_ != Stage::kServing) timer_->set(kTick);
-  if (stage_ == Stage::kHearing && ruling().awaited == Awaited::kAnyoneWhoKnowsIt) {
-    took_operators_word_ = take_operators_word();
+  if (stage_ == Stage::kHearing && ruling().awaited == Awaited::kAnyoneWhoKnowsIt && !worker_) {
+    take_operators_word();
   }
   const mirror::Ruling now = ruling();
   if (now.verdict == Verdict::kLost) {
@@ -144,7 +144,7 @@ void Clearance::step() {
   }
   // The word may have lapsed since the hearing.
   const bool has_word = took_operators_word_ || options_.is_site_confirmed();
-  if (stage_ == Stage::kNoting && has_word && are_peers_told()) serve();
+  if (stage_ == Stage::kNoting && has_word && are_peers_told() && !worker_) serve();
 }
 
 // Else a power cut of the site, and an etcd that goes back, could bring the seal to life again.
@@ -158,17 +158,24 @@ bool Clearance::are_peers_told() const {
 }
 
 // It counts once: a copy of the disk must not carry it.
-bool Clearance::take_operators_word() {
-  const auto names = env_.disk.list(options_.folder);
-  if (!names || std::ranges::count(*names, kOperatorsWord) == 0) return false;
-  return env_.disk.remove(options_.folder + "/" + kOperatorsWord) &&
-         env_.disk.sync_folder(options_.folder);
+void Clearance::take_operators_word() {
+  auto take = [&disk = env_.disk, folder = options_.folder] {
+    const auto names = disk.list(folder);
+    return names && std::ranges::count(*names, kOperatorsWord) > 0 &&
+           disk.remove(folder + "/" + kOperatorsWord) && disk.sync_folder(folder);
+  };
+  if (looks_for_word_++ == 0) worker_ = env_.loop.worker("word", env::Priority::kBackground);
+  worker_->compute(take, [this](bool has_taken) {
+    if (--looks_for_word_ == 0) worker_.reset();
+    took_operators_word_ |= has_taken && stage_ == Stage::kHearing;
+    if (has_taken || stage_ == Stage::kNoting) step();
+  });
 }
 
 void Clearance::come_home(bool is_new) {
   stage_ = Stage::kHome;
   is_new_ = is_new && rule_holds("a-new-disk-tells-the-standby");
-  std::ignore = take_operators_word();
+  take_operators_word();
   // A later answer could name what a stand-in ships after the homecoming has read the key.
   if (!is_new_) copies_.hang_up();
   if (options_.past == Past::kJustPromoted) {

@@ -92,7 +92,7 @@ class Clearance {
   void begin_noting();
   bool are_peers_told() const;
   void serve();
-  bool take_operators_word();
+  void take_operators_word();
   mirror::proto::Note note_of(Lsn lsn) const;
 
   env::Env env_;
@@ -107,6 +107,8 @@ class Clearance {
   std::optional<Lsn> beginning_;  // The end of a new disk's first record.
   std::optional<Nanos> introduced_at_;
   bool took_operators_word_ = false;
+  int looks_for_word_ = 0;
+  std::unique_ptr<env::Worker> worker_;  // During those.
   std::optional<std::string> accuser_;
   std::optional<Nanos> noted_at_;
   mirror::EtcdNote etcd_;

@@ -43,7 +43,6 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
                                                 const Options& options, Events events) {
   auto primary = std::make_unique<Primary>(env, store, std::move(events));
   Primary* self = primary.get();
-  const config::Config& config = site.config();
   self->site_ = &site;
   self->bar_ = options.bar;
   self->is_just_promoted_ = options.past == Clearance::Past::kJustPromoted;
@@ -52,14 +51,7 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
       env.network.secret_for(fmt::format("vouch {} {}", site.epoch().number(), options.shard.name));
   TRY(secret);
   self->terms_.secret = secret->substr(0, ship::kSecretBytes);
-  auto outbox = ship::Outbox::open(env, store, self->gate_,
-                                   {.folder = options.backlog_folder,
-                                    .save_bytes = config.save_size,
-                                    .spool_bytes = config.spool_size,
-                                    .random = env.loop.random()},
-                                   options.epoch_begin);
-  TRY(outbox);
-  self->outbox_ = std::move(*outbox);
+  self->outbox_ = std::make_unique<ship::Outbox>(env, store, self->gate_, options.backlog);
   self->follow_standby();
   self->seek_clearance(options);
   self->on_store_progress();

@@ -19,8 +19,7 @@ class Primary {
   struct Options {
     const config::Shard& shard;
     std::string folder;
-    std::string backlog_folder;
-    Lsn epoch_begin{};
+    const backlog::Folder& backlog;
     Clearance::Past past = Clearance::Past::kAny;
     bool has_run_all_along = false;
     std::function<bool()> is_newcomer;
@@ -38,6 +37,7 @@ class Primary {
     Callback<> on_claimed;  // As in mirror::Guard.
   };
 
+  // No job of its parts needs them to live on, so the loop may be an env::LooseWorkers.
   static Result<std::unique_ptr<Primary>> start(env::Env env, store::Store& store, SourceSite& site,
                                                 const Options& options, Events events);
   // Serves and applies, with no cuts and no shipping.

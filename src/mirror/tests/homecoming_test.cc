@@ -9,8 +9,8 @@
 namespace tidemark::mirror {
 namespace {
 
-// Doing it twice undoes it.
-void falsify(Site& site, const proto::TailName& name) {
+// Doing it twice undoes it. Gives the tail's end.
+std::uint64_t falsify(Site& site, const proto::TailName& name) {
   site.machine(name.node()).kill();
   fake::Disk& disk = site.machine(name.node()).disk();
   const std::string path = fmt::format("/data/tails/{:x}", name.id());
@@ -18,9 +18,10 @@ void falsify(Site& site, const proto::TailName& name) {
   for (proto::Run& run : *tail.mutable_runs()) {
     for (std::uint64_t& voucher : *run.mutable_vouchers()) voucher ^= 1U;
   }
-  ASSERT_OK(write_file(disk, path, with_checksum(tail.SerializeAsString())));
+  EXPECT_OK(write_file(disk, path, with_checksum(tail.SerializeAsString())));
   site.hosts().start(name.node());
   site.run_for(2s);
+  return tail.end();
 }
 
 TEST(Homecoming, TakesBackNoRecordThatItDidNotVouchFor) {
@@ -29,12 +30,15 @@ TEST(Homecoming, TakesBackNoRecordThatItDidNotVouchFor) {
   const int victim = site.leader() + 1;
   ASSERT_OK(site.cut_power_in_mid_sync(victim));
   const Custody seal = site.key(victim);
-  for (const proto::TailName& name : seal.tails()) falsify(site, name);
+  proto::TailName whole;  // One neighbour is fed later, and may lack the last writes.
+  for (const proto::TailName& name : seal.tails()) {
+    if (falsify(site, name) == seal.end()) whole = name;
+  }
   site.hosts().start(host(victim));
   site.run_for(5s);
   EXPECT_EQ(site.key(victim).state(), Custody::SEALED);
   EXPECT_FALSE(site.client(victim).is_ready());
-  falsify(site, seal.tails(1));
+  falsify(site, whole);
   EXPECT_OK(site.recover());
 }
 

@@ -5,6 +5,8 @@
 #include <semaphore>
 #include <thread>
 
+#include "env/loan.h"
+#include "env/loose_workers.h"
 #include "os/runtime.h"
 #include "os/tests/fixture.h"
 
@@ -110,6 +112,32 @@ TEST_F(Worker, DestructionWaitsForTheRunningJobAndDropsEveryDone) {
   EXPECT_TRUE(has_finished);
   run_for(2ms);
   EXPECT_EQ(dones, 0);
+}
+
+TEST_F(Worker, ALooseOneIsDestroyedWhileItsJobHangs) {
+  env::LooseWorkers loose(*reactor_);
+  auto worker = loose.worker("test", Priority::kBackground);
+  std::binary_semaphore started(0);
+  std::binary_semaphore may_end(0);
+  int steps = 0;
+  std::optional<env::Loan<int>> loan(std::in_place, steps);
+  auto hang = [&, lent = loan->access()] {
+    started.release();
+    may_end.acquire();
+    EXPECT_FALSE(lent->use([](int&) { return Status{}; }));
+  };
+  worker->run(hang, [&] { ++steps; });
+  worker->run([&] { ++steps; }, nullptr);
+  started.acquire();
+  worker.reset();
+  loan.reset();
+  bool has_ended = false;
+  loose.after_stragglers([&] { has_ended = true; });
+  run_for(5ms);
+  EXPECT_FALSE(has_ended);
+  may_end.release();
+  ASSERT_TRUE(run_until([&] { return has_ended; }));
+  EXPECT_EQ(steps, 0);
 }
 
 TEST_F(Worker, ADoneMayDestroyIt) {

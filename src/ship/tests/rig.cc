@@ -39,7 +39,8 @@ void Rig::start() {
                                .save_bytes = save_bytes_,
                                .spool_bytes = spool_bytes_,
                                .random = world.random().next()};
-  outbox = Outbox::open(machine.env(), *store, gate, chain, Lsn{}).value();
+  const auto folder = backlog::open_folder(machine.env().disk, Outbox::wants(*store, chain, Lsn{}));
+  outbox = std::make_unique<Outbox>(machine.env(), *store, gate, folder.value());
 }
 
 void Rig::lose_chain() {
