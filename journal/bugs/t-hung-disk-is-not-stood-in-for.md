@@ -11,7 +11,8 @@
 
 **Cost.** A host that has stepped aside answers no write while its syncs take over 3 s. Before, it answered a few.
 
-**Not covered.** A host that takes no writes, and whose disk hangs only in a read of the spool, is noticed at its next write.
+**An idle host (K56),** found by reading. If only a read of the spool waited for the disk, the empty job ended at once, and the hang was noticed at the next write.
+The probe now reads a sector past the cache: `DiskWatch.NoticesAHungDiskThatOnlyAnotherThreadWaitsFor`. Journaling a note instead was rejected, since a host with no mirrors would then have a record that only its disk holds, and could not step aside.
 
 **What the fix broke.** A thread that was only slow kept the probe waiting for 3 s, so its host stepped aside (`Stragglers.AHostThatShipsSlowerThanItWritesIsOne`).
 The probe's wait now starts anew when something is applied or delivered. And `promote` exited 1 on a full disk, as its shards counted as holding writes.

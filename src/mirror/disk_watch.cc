@@ -27,7 +27,13 @@ void DiskWatch::look(Nanos now, bool is_awaited, bool is_aside) {
   if (probed_at_ || now - awaited_since_.value_or(now) < kProbeAfter) return;
   if (!rule_holds("probe-the-applier")) return;
   probed_at_ = awaited_since_ = now;
-  store_.run_between_steps([](store::Image&) {}, lifetime_.guard([this] { probed_at_.reset(); }));
+  // Past the cache, since that thread may be idle while another waits for the device.
+  auto probe = [&disk = disk_, path = folder_ + "/witness"](store::Image&) {
+    Bytes sector(env::kSectorBytes, '\0');
+    const auto file = disk.open(path, env::OpenMode::kDirect);
+    if (file) std::ignore = (*file)->read(0, sector);
+  };
+  store_.run_between_steps(probe, lifetime_.guard([this] { probed_at_.reset(); }));
 }
 
 bool DiskWatch::holds_writes() const {

@@ -11,7 +11,8 @@ namespace tidemark::mirror {
 
 class DiskWatch {
  public:
-  explicit DiskWatch(store::Store& store) : store_(store) {}
+  DiskWatch(store::Store& store, env::Disk& disk, std::string folder)
+      : store_(store), disk_(disk), folder_(std::move(folder)) {}
 
   // Call often. `is_awaited`: shipping waits for the disk. `is_aside`: the shard is sealed.
   void look(Nanos now, bool is_awaited, bool is_aside);
@@ -28,6 +29,8 @@ class DiskWatch {
   bool is_journal_full() const;
 
   store::Store& store_;
+  env::Disk& disk_;
+  std::string folder_;  // The store's.
   Nanos now_{};
   Lsn durable_{};
   Lsn applied_{};

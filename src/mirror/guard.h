@@ -29,6 +29,7 @@ class Guard {
     Nanos read_interval{};         // Bounds how long a change that others made goes unnoticed.
     bool has_local_copy = false;
     wire::Owner owner;
+    std::string folder;  // The store's.
   };
   // None may destroy the guard.
   struct Events {
@@ -172,7 +173,7 @@ class Guard {
   Lsn unshipped_{};        // Where the journal ended at `unshipped_since_`.
   Nanos unshipped_since_{};
   bool has_links_backlog_ = false;  // It arose while no neighbour could ship either.
-  DiskWatch disk_{store_};
+  DiskWatch disk_{store_, env_.disk, options_.folder};
   std::optional<Lsn> last_delivered_;  // It outlasts the sender.
   std::unique_ptr<Title> title_;
   bool has_named_an_heir_ = false;             // With no bar, in the key or in a swap in doubt.

@@ -44,6 +44,7 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
   auto primary = std::make_unique<Primary>(env, store, std::move(events));
   Primary* self = primary.get();
   self->site_ = &site;
+  self->folder_ = options.folder;
   self->bar_ = options.bar;
   self->is_just_promoted_ = options.past == Clearance::Past::kJustPromoted;
   self->terms_ = terms_of(options.shard, site.epoch());
@@ -193,7 +194,8 @@ mirror::Guard::Options Primary::guard_options() const {
           kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
       .read_interval = etcd_interval(config, 1s),
       .has_local_copy = config.source_copies > 1,
-      .owner = wire::last_move(terms_.epoch, terms_.shard)};
+      .owner = wire::last_move(terms_.epoch, terms_.shard),
+      .folder = folder_};
 }
 
 cut::GateEvents Primary::gate_events() {

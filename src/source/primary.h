@@ -110,6 +110,7 @@ class Primary {
   store::Store& store_;
   Events events_;
   SourceSite* site_ = nullptr;  // Null without replication.
+  std::string folder_;
   ship::Terms terms_;
   std::function<bool(const cut::CompleteCut&)> on_cut_;
   std::vector<std::string> standby_nodes_;
