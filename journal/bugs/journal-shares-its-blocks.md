@@ -10,6 +10,17 @@
 
 **Cost.** The first start after a copy rewrites the journal.
 
-**Left.** A copy that is made while the node runs shares the journal until the next start, or until writes have gone round it. So does one on a disk that is full at the start.
-
 **Test.** `test_a_start_parts_the_journal_from_its_copy`.
+
+## A copy that is made while the node runs
+
+**Fix.** A write to the journal or the witness that finds no room is repeated, so clients wait, and `status` names the full disk. A failed sync still stops the shard.
+On XFS, `setup/xfs_room` also parts those files and the superblock from a copy as soon as its reader has closed them, and looks every second. If the disk is too full for that, it frees 6 MiB for the writes.
+
+**What failed.** Parting alone: the test filled the disk before it was done.
+
+**Cost.** After a copy the journal is rewritten, and a write can wait for 256 KiB of that.
+
+**Tests.** `test_a_journal_that_was_copied_in_use_fails_no_write`, `test_a_write_to_shared_blocks_waits_for_room`.
+
+**Left,** by reading. A superblock that is still shared when no block at all is free stops the shard until there is room.

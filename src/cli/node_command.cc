@@ -24,6 +24,7 @@
 #include "setup/sentry.h"
 #include "setup/service.h"
 #include "setup/stamp.h"
+#include "setup/xfs_room.h"
 #include "watch/watch.h"
 
 namespace tidemark::cli {
@@ -96,6 +97,7 @@ Status run_node(const NodeOptions& options) {
   os::HeldDisk disk(runtime.disk(), *lock, self.data_dir);
   node::FolderRoll roll(session.env(), self.name);
   const env::Env world{runtime.clock(), runtime.loop(), disk, runtime.network(), roll, log};
+  setup::XfsRoom room(runtime.loop(), disk, self.data_dir);
   TRY(claim_folder(session, *seat, *stamps, *is_unlisted, roll));
   const auto bundled = setup::KeyRing::read_bundle(seat->config.tls_dir);
   TRY(bundled);
@@ -180,6 +182,7 @@ Status run_node(const NodeOptions& options) {
       os::set_cores_apart(!is_standby(host->node(), self.site));
       if (!is_ready && has_started(host->node())) {
         is_ready = true;
+        room.look();
         setup::announce_ready();
       }
     }

@@ -27,6 +27,8 @@ class Journal {
   Lsn durable() const { return syncer_->durable(); }
   Lsn witnessed() const { return syncer_->witnessed(); }
   void witness_at_once(Lsn lsn) { syncer_->witness_at_once(lsn); }
+  // Of disk, while a write to blocks that are shared with a copy waits for some.
+  std::uint64_t space_wanted() const { return syncer_->lacks_room() ? ring_.capacity() : 0; }
   Lsn tail() const { return tail_.lsn; }
   // What the superblock may call durable: nothing that is being truncated.
   Lsn lasting() const { return std::min(durable(), truncating_to_.value_or(durable())); }

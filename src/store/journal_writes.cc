@@ -1,6 +1,7 @@
 #include "store/journal_writes.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/rules.h"
 
@@ -36,7 +37,7 @@ Result<Filled> fill_ring(const Ring& ring, Filled filled, Lsn to, std::uint64_t 
     const std::span<char> out = room.get(std::min(step_bytes, to - filled.to));
     const ByteView sectors(out.data(), out.size());
     TRY(ring.read(filled.to, out));
-    TRY(ring.write(filled.to, sectors));
+    TRY(as_repeatable(ring.write(filled.to, sectors)));
     filled.add(sectors);
   }
   TRY(ring.file().sync());
@@ -51,8 +52,13 @@ Status write_frame(const Ring& ring, std::uint64_t key, std::uint64_t offset,
   TRY(ring.read(facts.from, body.subspan(ring_parity.size())));
   finish_frame(facts, key, offset, frame);
   const std::uint64_t first = ring.log_offset() + offset;
-  return ring.file().write_twice_durably({first, first + ring.log_size()},
-                                         {frame.data(), frame.size()});
+  const std::array offsets{first, first + ring.log_size()};
+  const ByteView bytes(frame.data(), frame.size());
+  Status durable = ring.file().write_twice_durably(offsets, bytes);
+  if (durable || durable.error().code != ENOSPC) return durable;
+  // Tells a write that found no room from a sync that failed.
+  for (const std::uint64_t at : offsets) TRY(as_repeatable(ring.file().write(at, bytes)));
+  return durable;
 }
 
 Status begin_log(const Ring& ring, std::uint64_t key, Lsn tail, Lsn head) {
@@ -65,8 +71,10 @@ Status begin_log(const Ring& ring, std::uint64_t key, Lsn tail, Lsn head) {
   Filled newest = Filled::nothing_at(is_read ? first : last);
   if (is_read) newest.add(sectors);
   AlignedBuffer buffer;
-  return write_frame(ring, key, 0, {head, last, head, newest.from, last, newest.sum}, newest.parity,
-                     buffer);
+  Status begun = write_frame(ring, key, 0, {head, last, head, newest.from, last, newest.sum},
+                             newest.parity, buffer);
+  if (!begun && begun.error().code == EAGAIN) begun.error().code = ENOSPC;  // It is opened again.
+  return begun;
 }
 
 }  // namespace tidemark::store

@@ -1,5 +1,7 @@
 #include "store/ring.h"
 
+#include <cerrno>
+
 #include "base/unfilled.h"
 
 namespace tidemark::store {
@@ -8,6 +10,11 @@ namespace {
 constexpr std::uint64_t kScanChunkBytes = 2 * kMiB;  // Several of the largest record.
 
 }  // namespace
+
+Status as_repeatable(Status written) {
+  if (!written && written.error().code == ENOSPC) written.error().code = EAGAIN;
+  return written;
+}
 
 Ring::Ring(std::shared_ptr<env::File> file, std::string path, std::uint64_t size,
            std::uint64_t log_size)

@@ -16,6 +16,10 @@ inline constexpr std::uint64_t kPageBytes = env::kSectorBytes;
 
 constexpr Lsn sector_of(Lsn lsn) { return Lsn{std::to_underlying(lsn) / kPageBytes * kPageBytes}; }
 
+// Reserved blocks still need room if a copy shares them. Such a write gets the code EAGAIN: unlike
+// a failed sync, it may be repeated.
+Status as_repeatable(Status written);
+
 class Ring {
  public:
   using Visitor = absl::FunctionRef<bool(const Record&, const Header&, ByteView)>;

@@ -301,7 +301,8 @@ class JournaledStore final : public Store, private Host {
   }
 
   std::uint64_t space_wanted() const override {
-    return std::max(applier_.space_wanted(), checkpointer_.space_wanted());
+    return std::max(
+        {applier_.space_wanted(), checkpointer_.space_wanted(), journal_.space_wanted()});
   }
   std::uint64_t staged_bytes() const override { return applier_.staged_bytes(); }
   std::uint64_t unshown_bytes() const override { return applier_.unshown_bytes(); }

@@ -1,6 +1,7 @@
 #include "store/syncer.h"
 
 #include <algorithm>
+#include <cerrno>
 
 #include "base/rules.h"
 
@@ -13,6 +14,7 @@ constexpr std::size_t kLanes = 4;
 constexpr Nanos kStagger = 150us;
 constexpr std::uint64_t kMostFrameBytes = 256 * kKiB;  // More is not worth writing three times.
 constexpr Nanos kVouchDelay = 40ms;                    // Each word costs a flush.
+constexpr Nanos kRetryPause = 100ms;
 
 // Of one write to the ring. Frames that are in flight meanwhile queue behind it.
 constexpr std::uint64_t kFillBytes = 16 * kMiB;  // The device gets all its parts at once.
@@ -36,11 +38,27 @@ Syncer::Syncer(env::Env env, Host& host, Ring ring, Witness witness, std::uint64
       filled_(Filled::nothing_at(in_ring_)),
       space_(ring_.log_size()),
       vouch_timer_(env.loop.timer([this] { vouch(); })),
+      retry_timer_(env.loop.timer([this] {
+        for (Callback<>& retry : std::exchange(retries_, {})) retry();
+      })),
       lanes_(kLanes),
       filler_{.worker = env.loop.worker("journal-fill", env::Priority::kUrgent)} {
   for (Lane& lane : lanes_) lane.worker = env.loop.worker("journal-sync", env::Priority::kUrgent);
   // As large as begin_log() may make it.
   if (tail < head) space_.take({head, in_ring_, head, Lsn{}, in_ring_});
+}
+
+template <typename Work, typename Done>
+void Syncer::insist(Lane& lane, Work work, Done done, bool was_stalled) {
+  lane.worker->compute(work, [=, this, &lane](std::invoke_result_t<Work&> outcome) {
+    const bool is_stalled = !outcome && outcome.error().code == EAGAIN && !host_.is_halted();
+    if (is_stalled != was_stalled) stalled_ += is_stalled ? 1 : -1;
+    if (!is_stalled) return done(std::move(outcome));
+    host_.note_delay({outcome.error().message, ENOSPC});
+    retries_.emplace_back([=, this, &lane] { insist(lane, work, done, true); });
+    if (!retry_timer_->is_set()) retry_timer_->set(kRetryPause);
+    host_.wake();
+  });
 }
 
 void Syncer::begin_log_later(Lsn tail) {
@@ -96,7 +114,8 @@ void Syncer::launch(const FrameFacts& facts) {
   logged_bytes_ += facts.frame_bytes();
   by_ring_.reset();
   Lane& lane = lanes_[launches_++ % lanes_.size()];
-  lane.worker->compute(
+  insist(
+      lane,
       [this, &lane, facts, offset = space_.offset_of(flight.place),
        parity = std::exchange(filled_, Filled::nothing_at(in_ring_)).parity] {
         return write_frame(ring_, key_, offset, facts, parity, lane.buffer);
@@ -134,24 +153,26 @@ void Syncer::vouch() {
   if (host_.is_halted()) return;
   is_vouching_ = true;
   vouch_timer_->cancel();
-  filler_.worker->compute([this, lsn = durable_] { return witness_.vouch_for(key_, lsn); },
-                          [this, lsn = durable_](const Status& status) {
-                            if (!goes_on(status)) return;
-                            is_vouching_ = false;
-                            vouched_ = lsn;
-                            vouch_soon();
-                            host_.wake();
-                          });
+  insist(
+      filler_, [this, lsn = durable_] { return witness_.vouch_for(key_, lsn); },
+      [this, lsn = durable_](const Status& status) {
+        if (!goes_on(status)) return;
+        is_vouching_ = false;
+        vouched_ = lsn;
+        vouch_soon();
+        host_.wake();
+      });
 }
 
 void Syncer::fill(Lsn head) {
   logged_bytes_ = 0;
   if (sector_of(head) <= in_ring_) return;
   is_filling_ = true;
-  filler_.worker->compute(
+  insist(
+      filler_,
       [this, to = sector_of(head), step = by_ring_ ? kFillBytes : kFillBytesBesideFrames,
-       filled = std::exchange(filled_, Filled::nothing_at(in_ring_))]() mutable {
-        return fill_ring(ring_, std::move(filled), to, step, filler_.buffer);
+       filled = std::exchange(filled_, Filled::nothing_at(in_ring_))] {
+        return fill_ring(ring_, filled, to, step, filler_.buffer);
       },
       [this](Result<Filled> filled) {
         if (!goes_on(filled ? Status{} : std::unexpected(filled.error()))) return;

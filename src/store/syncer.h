@@ -23,7 +23,7 @@ namespace tidemark::store {
 class Syncer {
  public:
   // The ring's file has all up to `head`. The log has no frame with `key` but that of begin_log().
-  // The first failure halts the host.
+  // The first failure halts the host, but a write that finds no room is repeated.
   Syncer(env::Env env, Host& host, Ring ring, Witness witness, std::uint64_t key, Lsn tail,
          Lsn head);
 
@@ -39,6 +39,7 @@ class Syncer {
   Lsn durable() const { return durable_; }
   Lsn witnessed() const { return vouched_; }
   Lsn in_ring() const { return in_ring_; }  // The ring's file has all before this.
+  bool lacks_room() const { return stalled_ > 0; }
 
  private:
   struct Lane {
@@ -61,6 +62,8 @@ class Syncer {
   void land(Flight& flight);
   void fill(Lsn head);
   void hold_for(std::move_only_function<Status()> work);
+  template <typename Work, typename Done>
+  void insist(Lane& lane, Work work, Done done, bool was_stalled = false);
   bool goes_on(const Status& status);
   void vouch_soon();
   void vouch();
@@ -89,6 +92,9 @@ class Syncer {
   std::deque<Flight> flights_;
   std::uint64_t launches_ = 0;
   std::unique_ptr<env::Timer> vouch_timer_;
+  int stalled_ = 0;  // Jobs that have found no room.
+  std::vector<Callback<>> retries_;
+  std::unique_ptr<env::Timer> retry_timer_;
   std::vector<Lane> lanes_;
   Lane filler_;
 };

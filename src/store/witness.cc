@@ -6,6 +6,7 @@
 #include "env/bad_sectors.h"
 #include "env/whole_file.h"
 #include "store/record.h"
+#include "store/ring.h"
 
 namespace tidemark::store {
 namespace {
@@ -66,8 +67,9 @@ Result<Witness> Witness::open(env::Disk& disk, const std::string& path) {
 }
 
 Status Witness::vouch_for(std::uint64_t key, Lsn durable) {
-  const std::uint64_t place = std::exchange(next_place_, (next_place_ + 1) % kPlaces);
-  TRY(file_->write(offset_of(place, 0), sectors_with(word_of(key, durable), kCopies)));
+  TRY(as_repeatable(
+      file_->write(offset_of(next_place_, 0), sectors_with(word_of(key, durable), kCopies))));
+  next_place_ = (next_place_ + 1) % kPlaces;
   return file_->sync();
 }
 
