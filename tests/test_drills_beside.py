@@ -124,3 +124,18 @@ def test_the_plan_of_a_restore_names_the_drill_that_it_ends(lab: Lab) -> None:
     wait_until(lambda: "its drill ended" in lab.tidemark("drill", "status", site="west").stderr,
                "the drill to end")
     assert "end the drill of shard mbx000" in plan
+
+
+def test_a_removed_volume_counts_for_its_database_of_then(lab: Lab) -> None:
+    small_lab(lab, hosts=2, set=["history.window=4min", "history.interval=500ms"])
+    together = next_point(lab)
+    edit(lab, '"db000.log"', '"db000.log"\ndatabase = "retired"')
+    lab.tidemark("reload", site="east", yes=True)
+    apart = next_point(lab)
+    edit(lab, r'\[\[shards\.\w+\.volumes\]\]\nname = "db000.log"\n(\w.*\n)*', "")
+    edit(lab, '"db000.data"', '"db000.data"\ndatabase = "mail"')
+    lab.tidemark("reload", site="east", yes=True)
+    lab.wait_until_replicated()
+    assert "not whole" not in lab.tidemark("drill", "start", site="west", at=apart).stderr
+    promoted = json.loads(lab.promote(at=together, json=True).stdout)
+    assert promoted["withheld_volumes"] == ["db000.data"]

@@ -15,6 +15,10 @@ since its point. `rollback` refuses, until `--without-volume` names it.
 `history/removed_volumes`. A removal that 0.2.0 made has no note, but each copy's point lists the volumes that it had, so the copies name those that are gone.
 The test is `test_no_command_takes_a_point_without_a_removed_volume_for_whole`.
 
+**A changed `database` key** (N124) hid the removal, as a tester found: only the name at the removal was noted, and matched with today's. Each such change now has its place among the cuts too,
+and a removal counts for today's databases of the volumes that it was with at the point: `test_a_removed_volume_counts_for_its_database_of_then`. That place is the last commit,
+so the points of a backlog that waited then go by the new key.
+
 **Left.** 0.2.0 did not store a removed volume's database, so its name decides, as it does by default. To count it for every database would bar ordinary rollbacks.
 If 0.2.0 removed its whole shard, no copy is left to name it.
 

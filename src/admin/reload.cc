@@ -437,6 +437,19 @@ class Reload {
     return fail("a shard that adopts a volume is being handed over: run this again");
   }
 
+  group::DatabaseOf leaving_their_databases() const {
+    const group::DatabaseOf next = group::databases_in(config_);
+    group::DatabaseOf leaving = database_of_;
+    // There is none before the group's first.
+    const auto before =
+        config::parse_document(latest().value_or(Edition{}).text(), "the group's config");
+    if (!before) return leaving;
+    for (const auto& [volume, database] : group::databases_in(before->config)) {
+      if (!next.contains(volume) || next.at(volume) != database) leaving[volume] = database;
+    }
+    return leaving;
+  }
+
   Edition next_edition() const {
     std::vector<Edition> earlier;
     std::uint64_t serial = 1;  // The leader's first, which only silent nodes may hold.
@@ -454,7 +467,7 @@ class Reload {
       }
     }
     Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
-    group::note_stays(latest().value_or(Edition{}), database_of_, cut_, edition);
+    group::note_stays(latest().value_or(Edition{}), leaving_their_databases(), cut_, edition);
     const auto adopters = adopters_in(before_.at(source_).highest.epoch());
     for (Edition::Birth& birth : *edition.mutable_births()) {
       if (birth.is_removed()) birth.clear_adopter();

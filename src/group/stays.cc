@@ -6,8 +6,37 @@
 #include "base/rules.h"
 
 namespace tidemark::group {
+namespace {
 
-void note_stays(const Edition& before, const DatabaseOf& removed, std::uint64_t cut,
+using Stays = google::protobuf::RepeatedPtrField<Edition::Stay>;
+
+bool is_continued(const Stays& stays, int index) {
+  return index + 1 < stays.size() && !stays[index + 1].has_from();
+}
+
+// Each from an arrival to a removal, whatever its databases.
+std::vector<Edition::Stay> lives_of(const Edition::Birth& birth) {
+  std::vector<Edition::Stay> lives;
+  for (int first = 0, last = 0; last < birth.stays_size(); ++last) {
+    if (is_continued(birth.stays(), last)) continue;
+    Edition::Stay& life = lives.emplace_back(birth.stays(last));
+    if (birth.stays(first).has_from()) *life.mutable_from() = birth.stays(first).from();
+    first = last + 1;
+  }
+  return lives;
+}
+
+}  // namespace
+
+DatabaseOf databases_in(const config::Config& config) {
+  DatabaseOf databases;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) databases[volume.name] = volume.database;
+  }
+  return databases;
+}
+
+void note_stays(const Edition& before, const DatabaseOf& leaving, std::uint64_t cut,
                 Edition& next) {
   Edition::Moment now;
   now.set_epoch(next.version().epoch());
@@ -19,11 +48,12 @@ void note_stays(const Edition& before, const DatabaseOf& removed, std::uint64_t 
   for (Edition::Birth& birth : *next.mutable_births()) {
     auto& stays = *birth.mutable_stays();
     const bool is_open = !stays.empty() && !stays.rbegin()->has_until();
-    if (const auto gone = removed.find(birth.volume()); gone != removed.end()) {
+    if (const auto gone = leaving.find(birth.volume()); gone != leaving.end()) {
       if (!is_open && !stays.empty()) continue;  // Only a node that was away still had it.
       Edition::Stay& stay = is_open ? *stays.rbegin() : *stays.Add();
       *stay.mutable_until() = now;
       stay.set_database(gone->second);
+      if (!birth.is_removed() && present.contains(birth.volume())) stays.Add();
     } else if (!birth.is_removed() && !is_open && is_accepted(before.version()) &&
                !present.contains(birth.volume())) {
       *stays.Add()->mutable_from() = now;
@@ -31,34 +61,48 @@ void note_stays(const Edition& before, const DatabaseOf& removed, std::uint64_t 
   }
 }
 
-DatabaseOf removed_since(const Edition& edition, std::uint64_t epoch, std::uint64_t cut,
-                         const std::set<std::string>& missed) {
+std::set<Removal> removed_since(const Edition& edition, const DatabaseOf& present,
+                                std::uint64_t epoch, std::uint64_t cut,
+                                const std::set<std::string>& missed) {
   auto precedes_it = [&](const Edition::Moment& moment) {
     return std::pair(moment.epoch(), moment.cut()) < std::pair(epoch, cut);
   };
-  DatabaseOf removed;
+  auto ends_later = [&](const Edition::Stay& stay) {
+    return stay.has_until() && !precedes_it(stay.until());
+  };
+  DatabaseOf then = present;
+  std::vector<std::string> removed;
   for (const Edition::Birth& birth : edition.births()) {
     const std::string& name = birth.volume();
-    if (missed.contains(name) && birth.stamp() > known_birth(0) &&
-        std::ranges::none_of(birth.stays(), &Edition::Stay::has_until)) {
-      removed[name] = name.substr(0, name.find('.'));
-    }
-    for (const Edition::Stay& stay : birth.stays()) {
-      if (stay.has_until() && precedes_it(stay.from()) && !precedes_it(stay.until()) &&
-          rule_holds("a-removal-has-a-position")) {
-        removed[name] = stay.database();
-      }
+    const auto stay = std::ranges::find_if(birth.stays(), ends_later);
+    if (stay != birth.stays().end()) then[name] = stay->database();
+    const std::vector<Edition::Stay> lives = lives_of(birth);
+    const auto life = std::ranges::find_if(lives, ends_later);
+    if (life != lives.end() && precedes_it(life->from()) &&
+        rule_holds("a-removal-has-a-position")) {
+      removed.push_back(name);
+    } else if (missed.contains(name) && birth.stamp() > known_birth(0) &&
+               std::ranges::none_of(lives, &Edition::Stay::has_until)) {
+      then.emplace(name, name.substr(0, name.find('.')));
+      removed.push_back(name);
     }
   }
-  return removed;
+  std::set<Removal> removals;
+  for (const std::string& gone : removed) {
+    for (const auto& [volume, database] : present) {
+      if (then.at(volume) == then.at(gone)) removals.emplace(gone, database);
+    }
+  }
+  return removals;
 }
 
 std::map<std::pair<std::uint64_t, std::uint64_t>, std::set<std::string>> arrivals_in(
     const Edition& edition) {
   decltype(arrivals_in(edition)) arrivals;
   for (const Edition::Birth& birth : edition.births()) {
-    if (birth.stays().empty() || birth.stays().rbegin()->has_until()) continue;
-    const Edition::Moment& from = birth.stays().rbegin()->from();
+    const std::vector<Edition::Stay> lives = lives_of(birth);
+    if (lives.empty() || lives.back().has_until() || !lives.back().has_from()) continue;
+    const Edition::Moment& from = lives.back().from();
     arrivals[{from.epoch(), from.cut()}].insert(birth.volume());
   }
   return arrivals;

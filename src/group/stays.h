@@ -1,5 +1,6 @@
 // Gives each volume's coming and going a place among the cuts. A point of the history from between
-// the two lacks that volume for good, and so is no whole image of its database. No I/O.
+// the two lacks that volume for good, and so is no whole image of its database. A change of
+// its database ends a stay too, and the next then has no `from`. No I/O.
 #pragma once
 
 #include <map>
@@ -10,15 +11,19 @@
 namespace tidemark::group {
 
 using DatabaseOf = std::map<std::string, std::string>;  // By volume.
+// A removed volume, and a present database with volumes that it was together with.
+using Removal = std::pair<std::string, std::string>;
 
-// Notes in `next` what it adds to `before`, and what it removes, after `cut` of its own epoch. Call
-// it before the edition is signed.
-void note_stays(const Edition& before, const DatabaseOf& removed, std::uint64_t cut, Edition& next);
+DatabaseOf databases_in(const config::Config& config);
+// Notes in `next` what it adds to `before`, and what leaves its database, after `cut` of its own
+// epoch. Call it before the edition is signed.
+void note_stays(const Edition& before, const DatabaseOf& leaving, std::uint64_t cut, Edition& next);
 // The volumes that the group had at that cut, and has lost since. 0.2.0 noted neither the time
 // of a removal nor the database. So those count if the copies name them as `missed`, each for the
 // database that its name implies.
-DatabaseOf removed_since(const Edition& edition, std::uint64_t epoch, std::uint64_t cut,
-                         const std::set<std::string>& missed);
+std::set<Removal> removed_since(const Edition& edition, const DatabaseOf& present,
+                                std::uint64_t epoch, std::uint64_t cut,
+                                const std::set<std::string>& missed);
 // By the epoch and cut after which they came: the present volumes that a reload has added.
 std::map<std::pair<std::uint64_t, std::uint64_t>, std::set<std::string>> arrivals_in(
     const Edition& edition);

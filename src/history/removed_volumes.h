@@ -7,9 +7,8 @@
 
 namespace tidemark::history {
 
-// Only of the databases that `config` still has.
-group::DatabaseOf removed_since(const config::Config& config, const group::Edition& edition,
-                                const proto::Point& point);
-std::string describe_removal(const group::DatabaseOf::value_type& removed);
+std::set<group::Removal> removed_since(const config::Config& config, const group::Edition& edition,
+                                       const proto::Point& point);
+std::string describe_removal(const group::Removal& removed);
 
 }  // namespace tidemark::history
