@@ -61,13 +61,13 @@ def test_no_command_takes_a_point_without_a_removed_volume_for_whole(
         group: Deployment, remover: Path) -> None:
     group.program = group.command_program = remover
     group.init()
-    plain = group.config.read_text() + '\n[history]\nwindow = "5min"\ninterval = "1s"\n'
-    [shard, *_] = re.findall(r"\[shards\.([\w-]+)\]", plain)
-    group.config.write_text(
-        f'{plain}[[shards.{shard}.volumes]]\nname = "db000.index"\nsize = "1MiB"\n')
+    group.add_setting("history", 'window = "5min"\ninterval = "1s"')
+    index = 'volumes = [{ name = "db000.index", size = "1MiB" }]'
+    tables = re.findall(r"shards\.[\w-]+", (group.dir / "operator" / "cluster.toml").read_text())
+    group.add_setting(tables[0], index)
     group.start()
     point = next_point(group)
-    group.config.write_text(plain)
+    group.config.write_text(group.config.read_text().replace(index, ""))
     group.tidemark("reload", site="east", yes=True)
     upgrade(group)
     wait_until(lambda: group.status("east")["serving"], "the east to serve")
