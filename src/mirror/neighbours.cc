@@ -207,8 +207,10 @@ void Neighbours::feed() {
   const auto send_batches = [&] {
     // While a neighbour is being replaced, the first to answer may be one that the key does not
     // name.
-    const bool is_changing = std::ranges::count_if(to_others(links_, options_), &Link::is_live) >
-                             std::ptrdiff_t{kNeighbours};
+    auto complains = [](const auto& link) { return link->is_live() && link->is_beyond_recovery(); };
+    const bool is_changing = std::ranges::any_of(to_others(links_, options_), complains) ||
+                             std::ranges::count_if(to_others(links_, options_), &Link::is_live) >
+                                 std::ptrdiff_t{kNeighbours};
     for (const auto& link : links_) {
       // What the applier has taken may soon leave the journal.
       const std::uint64_t unsent = link->unsent_bytes();
