@@ -22,3 +22,4 @@ Lowering `reborn_as` with the config would let a blank file pass for the volume:
 
 **What is left** (read, not run). A copy that replaces its file for a lost birth only after it has entered the epoch, or whose config
 lacks the volume at that moment, does not protect it until the next epoch or a rebuild. Status says so.
+One try on real processes did not show it (K56): a shard was removed, added and removed again while the standby was away, and a reload followed the rejoin. The first route was not tried, and no fix was.

@@ -1,8 +1,9 @@
 """Open bugs of disks that go back, or are slow at large jobs."""
 
+import os
 import time
 
-from expected import promise, shows
+from expected import check_scenario, promise, shows
 from harness import Lab
 from steps import BLOCK, MAIL, comes_true, small_lab
 
@@ -23,3 +24,19 @@ def test_an_old_disk_is_noticed_after_an_outage_of_etcd_and_the_link(lab: Lab) -
     if comes_true(lambda: lab.status("east")["serving"], 60):
         with promise():
             assert lab.connect("east", "db000.data").pread(BLOCK, 0) == MAIL
+
+
+@shows("N59: a node that has never held room for a start, as after an upgrade, needs some on XFS.")
+def test_an_upgraded_source_node_starts_on_a_full_xfs(lab: Lab) -> None:
+    small_lab(lab, hosts=1, standby_nodes=1, disks="xfs", disk_size="320MiB")
+    lab.stop("east-0")
+    os.truncate(lab.dir / "data/east-0/reserve-for-start", 0)
+    lab.fill("east-0")
+    with promise():
+        lab.start("east-0")
+        assert comes_true(lambda: lab.status("east")["serving"], 5)
+
+
+@shows("K35: a copy that takes an adopted file looks for the operator's word on the loop.")
+def test_a_copy_takes_an_adopted_file_off_the_loop() -> None:
+    check_scenario("ACopyTakesAnAdoptedFileOffTheLoop")

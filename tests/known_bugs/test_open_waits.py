@@ -46,3 +46,13 @@ def test_a_dead_hosts_shard_is_handed_over_without_the_link(lab: Lab) -> None:
     lab.kill("east-0")
     with promise():
         wait_until(lambda: is_served_by(lab, "east-1"), "the handover", 15)
+
+
+@shows("N122: after the group restarts with one of two standby nodes dead, the source waits.")
+def test_a_source_serves_after_a_restart_with_a_dead_standby_node(lab: Lab) -> None:
+    small_lab(lab, hosts=1, standby_nodes=2)
+    write_and_replicate(lab, MAIL)
+    lab.kill("east-0", "west-0", "west-1")
+    lab.start("east-0", "west-0")
+    with promise():
+        assert comes_true(lambda: takes_writes(lab), 10)
