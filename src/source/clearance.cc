@@ -74,11 +74,15 @@ void Clearance::unless_handed_over(Callback<> blame) {
 
 bool Clearance::has_acceded(bool is_forgotten) {
   if (!accession_) {
+    // On the operator's word it may have gone on meanwhile, and then those writes are its own.
+    auto on_lacks = [this] {
+      if (stage_ == Stage::kHome) accuse("the standby");
+    };
     accession_.emplace(
         env_, options_.terms, mirror::Accession::Route{site_.copies, site_.peers},
         mirror::Accession::Events{[this] { homecoming_->claim_soon(); },
-                                  [this](const wire::Epoch& later) { give_way(later); },
-                                  [this] { accuse("the standby"); }, options_.is_title_confirmed});
+                                  [this](const wire::Epoch& later) { give_way(later); }, on_lacks,
+                                  options_.is_title_confirmed});
   }
   if (is_forgotten && !site_.other_owner.empty()) accession_->await_word_of(site_.other_owner);
   return accession_->is_done();
