@@ -30,6 +30,8 @@ class Keeper {
   std::uint64_t fingerprint() const { return fingerprint_; }
   std::string problem() const;
   bool misses_the_other_site() const;
+  // A reload that is still running was judged here, and is to take something away.
+  bool expects_a_removal() const;
   // If so, the follower serves nothing that this config has rightly given to another node.
   bool has_heard_of(const proto::Version& version) const;
 
@@ -84,6 +86,7 @@ class Keeper {
   std::uint64_t polls_ = 0;
   std::uint64_t polls_without_the_other_site_ = 0;
   wire::CallerId rehearsed_for_{};
+  std::set<wire::CallerId> removers_;
   std::uint64_t rehearsed_at_poll_ = 0;
   std::optional<Search> search_;
   std::optional<wire::Callers<proto::Request>> callers_;

@@ -211,6 +211,14 @@ Status check_harmless(const config::Config& running, const config::Config& next,
     return fail("an earlier shard {} was on {}: give the new one that home, or another name", name,
                 owner);
   }
+  for (const admin::proto::ShardStatus& shard : status.shards()) {
+    const auto heir = next.nodes.find(shard.local_copy().node());
+    if (is_accepted || !shard.local_copy().is_handing_over() || heir == next.nodes.end()) continue;
+    if (next.shards.contains(shard.name()) && !next.has_copy_on(shard.name(), heir->second)) {
+      return fail("shard {} is being handed over to {}, which the new config would not give it",
+                  shard.name(), heir->first);
+    }
+  }
   for (const auto& [name, shard] : running.shards) {
     if (running.has_copy_on(name, self)) TRY(check_volumes(shard, next, node, status));
     if (role == wire::Role::kStandby || !next.shards.contains(name)) continue;

@@ -38,6 +38,7 @@ Status Node::hand_over(const admin::proto::Moves& order, const std::string& from
     std::string why = flaw_in(order, config_, epoch, shard);
     if (why.empty()) why = prospect->obstacle;
     if (why.empty() && !membership_->problem().empty()) why = "this node " + membership_->problem();
+    if (why.empty() && keeper_.expects_a_removal()) why = "a reload that removes is under way";
     if (!why.empty()) return fail("shard {} cannot be handed over, as {}", name, why);
     taken.push_back(name);
   }

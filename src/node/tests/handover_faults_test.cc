@@ -80,6 +80,53 @@ TEST(HandoverFaults, AnHeirWaitsUntilTheStandbyHasStoredIt) {
   EXPECT_EQ(stored, 1);
 }
 
+TEST(HandoverFaults, AConfirmedHeirDoesNotTakeItsOwnWritesForLostOnes) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    HandoverRig rig(seed);
+    ASSERT_OK(rig.start());
+    rig.at_the_swap([&] { cut_power(rig, "west"); });
+    ASSERT_OK(rig.order());
+    rig.run_for(6s + static_cast<int>(seed) * 170ms);
+    ASSERT_OK(rig.confirm("east"));
+    ASSERT_OK(rig.await_serving("east-1"));
+    rig.run_for(2s + static_cast<int>(seed) * 310ms);
+    rig.hosts().start_the_dead();
+    ASSERT_OK(rig.catch_up());
+    rig.run_for(3s);
+    EXPECT_TRUE(rig.serves("east-1"));
+  }
+}
+
+TEST(HandoverFaults, AnOrderAndAReloadThatMovesTheCopyExcludeEachOther) {
+  for (int step = 0; step < 12; ++step) {
+    SCOPED_TRACE(step);
+    HandoverRig rig(step + 1);
+    ASSERT_OK(rig.start());
+    admin::Survey survey(rig.console("east").env(), rig.config(), "east");
+    admin::proto::Request order;
+    wire::Owner& next = (*order.mutable_move()->mutable_to())["s0"];
+    next.set_node("east-1");
+    next.set_number(1);
+    survey.ask_afresh([](const auto&) {});
+    rig.run_for(500ms);
+    config::Config file = rig.config();
+    for (const char* node : {"east-0", "east-1"}) file.nodes.at(node).rack = "a";
+    file.nodes.at("east-2").rack = "b";
+    rig.edit(file);
+    for (const char* node : {"west-0", "west-1"}) rig.machine(node).timing().disk = 30ms;
+    rig.world().after(step * step * 10ms, [&] { survey.ask(order, 1s, [](const auto&) {}); });
+    {
+      admin::Desk desk = rig.desk();
+      const Status reloaded = rig.hosts().reload(desk, {.may_remove = true});
+      EXPECT_TRUE(reloaded || reloaded.error().message.contains("othing was changed"))
+          << reloaded.error().message;
+    }
+    rig.run_for(5s);
+    EXPECT_TRUE(rig.serves("east-0") || rig.serves("east-1"));
+  }
+}
+
 // ask-for-the-title
 TEST(HandoverFaults, AnOldOwnerDoesNotServeOnTheWordOfAnEtcdThatWentBack) {
   for (const bool restarts : {false, true}) {

@@ -1,0 +1,17 @@
+# A `move` beside a `reload` left a database down (N125)
+
+**Found by** the tester of clients, over ten times on real processes, with no fault.
+
+**How it showed.** A reload that adds a host or racks moves local copies. A `move` within 0.4 s of it gave the shard to a node that the standby, which had the new
+config, refused. Nobody served for 16 s, or until `move --home` with `move_after = "never"`.
+
+**Cause.** A reload is judged by where the shards are at its rehearsal, and nothing kept them there.
+
+**Fix.** A node that has judged a reload which removes anything takes no order to move while that command runs. And a rehearsal refuses to take a copy from
+a node to which the shard is being handed.
+
+**Not chosen.** Letting the standby admit a node that has had a copy: the heir would stay on the old config, with no copy of its own.
+
+**Left.** By reading, a dead host's handover that falls due within that 0.4 s is not held back, and nor is a move just after such a reload was killed.
+
+**Test.** `HandoverFaults.AnOrderAndAReloadThatMovesTheCopyExcludeEachOther`.
