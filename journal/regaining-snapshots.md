@@ -17,7 +17,7 @@ Each snapshot rests on the next later one, so 30 nightly snapshots take about 30
 **What it broke.** Layers were in the order of their cuts, and three things relied on that. A promotion that went back saved nothing, as every snapshot that
 outlived it had all that it overwrote. The list of changes refused a later layer. A full disk took the lowest layer for the oldest snapshot.
 
-**Cost.** A block of the newest overlay that is overwritten later is saved once more for the base. An overlay stays while an older snapshot rests on it.
+**Cost.** A block of the newest overlay that is overwritten later is saved once more for the base. At first an overlay stayed whole while an older snapshot rested on it, [which was a bug](bugs/rebuilt-copy-keeps-deleted-snapshots.md).
 An interrupted snapshot begins anew. A copy with snapshots sends one small request every 2 s.
 
 **Left out.** Points are not regained: they leave the window by themselves, and `status` warns until then.

@@ -49,11 +49,27 @@ std::uint64_t Span::content_bytes(VolumeId volume) const {
   return tally == tallies_.end() ? 0 : tally->second.bytes.load();
 }
 
+std::uint64_t Span::disk_bytes(VolumeId volume) const {
+  const auto weight = [](const Tally& tally) {
+    return static_cast<double>(tally.bytes + tally.patches * sizeof(IndexEntry));
+  };
+  const auto own = tallies_.find(volume);
+  const double all = weight(total_);
+  if (own == tallies_.end() || all == 0) return 0;
+  return static_cast<std::uint64_t>(static_cast<double>(disk_bytes()) * weight(own->second) / all);
+}
+
 void Span::count(VolumeId volume, std::uint64_t patches, std::uint64_t bytes) {
   for (Tally* tally : {&tallies_.at(volume), &total_}) {
     tally->patches += patches;
     tally->bytes += bytes;
   }
+}
+
+void Span::shrink(VolumeId volume, std::uint64_t bytes) {
+  const std::uint64_t freed = tallies_.at(volume).bytes.exchange(bytes) - bytes;
+  total_.bytes -= freed;
+  file_bytes_ -= freed;
 }
 
 // All or nothing, so that it can be tried again.

@@ -64,12 +64,14 @@ class Span {
   std::uint64_t content_bytes() const { return total_.bytes; }
   std::uint64_t content_bytes(VolumeId volume) const;
   std::uint64_t disk_bytes() const { return file_bytes_ + patches() * sizeof(IndexEntry); }
+  std::uint64_t disk_bytes(VolumeId volume) const;  // With its part of the frames and the index.
   bool is_read() const { return is_read_; }
   bool is_indexed() const { return is_indexed_; }
   bool wants_index() const { return !is_indexed_ && !is_open_ && (!is_read_ || patches() != 0); }
 
   // Takes in what was added to its open layer.
   Status follow(const Layer& layer);
+  void shrink(VolumeId volume, std::uint64_t bytes);  // Of an overlay: holes have left only those.
   void close() { is_open_ = false; }
   Status write_index();
   // Keeps its index open from now on, so that it can be read after the file has been replaced.

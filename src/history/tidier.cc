@@ -33,8 +33,16 @@ Result<std::optional<std::uint64_t>> Tidier::step(bool only_frees) {
   if (const std::uint64_t release = log_->last_release(); overlays_tidied_for_ != release) {
     TRY(remove_unheld_overlays(*log_));
     overlays_tidied_for_ = release;
+    if (UndoLog::Contents held = log_->contents(); held.stored) {
+      held.holds.insert(held.holds.end(), held.stored->begin(), held.stored->end());
+      overlay_sweep_.plan(std::move(held.holds));
+    }
   }
   TRY(remove_files_before(oldest));
+  if (!overlay_sweep_.is_done()) {
+    TRY(overlay_sweep_.step());
+    return std::nullopt;
+  }
   if (!thinning_ && !sweep_) {
     const auto has_begun = begin_next(now, only_frees);
     TRY(has_begun);

@@ -3,6 +3,7 @@
 // Use it from one worker.
 #pragma once
 
+#include "history/overlay_sweep.h"
 #include "history/thinning.h"
 
 namespace tidemark::history {
@@ -28,6 +29,7 @@ class Tidier {
   std::vector<std::uint64_t> unswept_;
   std::uint64_t removed_before_ = 0;
   std::optional<std::uint64_t> overlays_tidied_for_;  // A last_release().
+  OverlaySweep overlay_sweep_{log_->folder()};
   std::optional<Thinning> thinning_;
   std::optional<Sweep> sweep_;
   std::map<std::uint64_t, int> failures_;  // By a span's first layer.

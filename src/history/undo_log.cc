@@ -16,7 +16,7 @@ void add_to_shares(Shares& shares, const Hold& hold, std::uint64_t layer) {
 
 UndoLog::Contents UndoLog::contents() const {
   const std::scoped_lock lock(mutex_);
-  Contents now{spans_, {holds_.begin(), holds_.end()}, next_layer_, version_};
+  Contents now{spans_, {holds_.begin(), holds_.end()}, next_layer_, version_, stored_};
   std::ranges::stable_sort(now.holds, {},
                            [](const Held& one) { return std::pair(one->layer(), one->lsn()); });
   return now;
@@ -132,6 +132,13 @@ void UndoLog::release(const Held& hold) {
   (*found)->has_ended_ = true;
   holds_.erase(found);
   last_release_ = ++version_;
+}
+
+void UndoLog::note_stored(std::vector<Held> holds) {
+  std::erase_if(holds, [](const Held& hold) { return !hold || hold->overlays().empty(); });
+  const std::scoped_lock lock(mutex_);
+  if (!holds.empty()) last_release_ = ++version_;
+  stored_ = std::move(holds);
 }
 
 proto::LayerHeader UndoLog::label_of(const Hold& hold) const {

@@ -21,6 +21,7 @@ class UndoLog {
     std::vector<Held> holds;  // By layer, and then by lsn.
     std::uint64_t next_layer = 0;
     std::uint64_t version = 0;
+    std::optional<std::vector<Held>> stored;  // As in note_stored().
   };
 
   UndoLog(UndoFolder folder, Spans spans, std::uint64_t next_layer, std::uint64_t grafted_at = 0)
@@ -58,6 +59,8 @@ class UndoLog {
   // Null if there are none.
   Held hold_again(std::uint64_t layer, Hold::Terms terms, Spans overlays = {});
   void release(const Held& hold);
+  // A start would take up these snapshots again, whether or not they have been released since.
+  void note_stored(std::vector<Held> holds);
 
   // --- For the recorder
   proto::LayerHeader label_of(const Hold& hold) const;
@@ -76,6 +79,7 @@ class UndoLog {
   mutable std::mutex mutex_;
   Spans spans_;
   std::vector<std::shared_ptr<Hold>> holds_;
+  std::optional<std::vector<Held>> stored_;  // Those with overlays.
   std::uint64_t next_layer_;
   std::atomic<std::uint64_t> version_ = 1;
   std::atomic<std::uint64_t> last_release_ = 0;

@@ -284,7 +284,6 @@ void Window::drop_oldest() {
   steps_.pop_front();
 }
 
-// The frames and the index of a span are charged in proportion to its content.
 std::vector<StepCost> Window::costs() const {
   std::vector<StepCost> costs(steps_.size());
   for (std::size_t step = 0; step < steps_.size(); ++step) {
@@ -292,17 +291,14 @@ std::vector<StepCost> Window::costs() const {
     const bool is_last = step + 1 == steps_.size();
     for (const auto& span :
          log_.spans(hold.layer(), is_last ? Hold::kNotBegun : steps_[step + 1].hold->layer())) {
-      if (span->content_bytes() == 0) {
+      if (span->patches() == 0) {
         costs[step].common += span->disk_bytes();
         continue;
       }
-      const double rate =
-          static_cast<double>(span->disk_bytes()) / static_cast<double>(span->content_bytes());
       for (const config::Volume& volume : copy_.shard().volumes) {
         const VolumeId id = volume_id(volume.name);
         if (!hold.has(id)) continue;
-        costs[step].by_database[volume.database] +=
-            static_cast<std::uint64_t>(rate * static_cast<double>(span->content_bytes(id)));
+        costs[step].by_database[volume.database] += span->disk_bytes(id);
       }
     }
   }

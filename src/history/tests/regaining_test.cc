@@ -77,6 +77,18 @@ class Regained : public testing::TestWithParam<std::uint64_t> {
     std::erase_if(files, [](const std::string& path) { return !path.contains("/regained/"); });
     return files;
   }
+  std::uint64_t overlay_bytes() {
+    std::uint64_t bytes = 0;
+    for (const std::string& path : overlay_files()) {
+      if (path.contains("index-")) continue;
+      const auto file = rig.machine("west-0").disk().open(path, env::OpenMode::kExisting).value();
+      for (std::uint64_t at = 0; const auto data = file->next_data(at).value();) {
+        bytes += data->length;
+        at = data->offset + data->length;
+      }
+    }
+    return bytes;
+  }
   admin::Problems problems() { return rig.fresh_status("west").problems; }
 
   Rig rig{GetParam(), some_config()};
@@ -100,6 +112,29 @@ TEST_P(Regained, SnapshotsOutlastTheReplacementOfBothDisksInTurn) {
   for (const char* name : {"a", "b"}) ASSERT_OK(rig.remove(name));
   rig.run_for(1s);
   EXPECT_THAT(overlay_files(), IsEmpty());
+}
+
+TEST_P(Regained, DeletingOneFreesWhatNoOlderOneReads) {
+  ASSERT_OK(rig.create({"small", {"s0"}}));
+  for (const char* name : {"d", "e", "f", "g"}) {
+    rig.run_for(1s);
+    ASSERT_OK(rig.create({names.emplace_back(name)}));
+  }
+  ASSERT_OK(replace_disk("west-0"));
+  std::uint64_t most = 0;
+  for (const config::Volume& volume : rig.config().shards.at("s0").volumes) most += volume.size;
+  const std::uint64_t before = overlay_bytes();
+  for (const std::string& name : names) ASSERT_OK(rig.remove(name));
+  rig.run_up_to(20ms);
+  rig.machine("west-0").power_cut();
+  rig.hosts().start("west-0");
+  rig.run_for(3s);
+  rig.machine("west-1").kill();
+  rig.run_for(3s);
+  EXPECT_OK(rig.check_snapshot("small"));
+  EXPECT_LT(overlay_bytes(), before / 2);
+  EXPECT_LE(overlay_bytes(), most);
+  EXPECT_GE(rig.snapshots().find("small").value().bytes, overlay_bytes());
 }
 
 TEST_P(Regained, CrashesOfEitherCopyOnlyDelayIt) {

@@ -326,5 +326,21 @@ TEST(Eviction, SparesABusierDatabaseAndASmallOnesBurst) {
   EXPECT_THAT(eviction.by_database, testing::ElementsAre(testing::Pair("flooded", 7)));
 }
 
+TEST(SpanCost, AFloodOfBlankSpacePaysForItsOwnIndex) {
+  proto::IndexHeader about;
+  proto::Share& quiet = *about.mutable_first()->add_shares();
+  quiet.set_volume(1);
+  quiet.set_patches(1);
+  quiet.set_bytes(kBlockBytes);
+  proto::Share& flooded = *about.mutable_first()->add_shares();
+  flooded.set_volume(2);
+  flooded.set_patches(100'000);
+  about.set_file_bytes(kMiB);
+  fake::Disk disk(1);
+  const Span span({disk, "/history"}, about, Span::Form::kIndexed);
+  EXPECT_LT(span.disk_bytes(VolumeId{1}), 2 * kBlockBytes);
+  EXPECT_GT(span.disk_bytes(VolumeId{2}), span.disk_bytes() - 2 * kBlockBytes);
+}
+
 }  // namespace
 }  // namespace tidemark::history
