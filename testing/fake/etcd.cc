@@ -64,7 +64,7 @@ class Etcd::Client final : public env::Etcd {
   static constexpr Nanos kTimeout = 2s;
 
   bool is_reachable() const {
-    return !etcd_.faults_.down && !etcd_.faults_.unreachable_from.contains(process_.machine);
+    return !etcd_.faults_.down && !etcd_.faults_.unreachable_from.contains(process_.place());
   }
 
   // The request belongs to the world, so that it can take effect after its sender has died.
@@ -95,7 +95,7 @@ class Etcd::Client final : public env::Etcd {
             const Nanos wait = scheduler_.random().between(1ms, kTimeout);
             return answer_with_error(start + wait, std::move(done));
           }
-          if (etcd_.faults_.deaf.contains(process_.machine)) {
+          if (etcd_.faults_.deaf.contains(process_.place())) {
             operation();
             return answer_with_error(start + kTimeout, std::move(done));
           }

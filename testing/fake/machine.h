@@ -26,6 +26,8 @@ class Machine {
   bool is_running() const { return run().process.alive; }  // Also while paused.
   bool is_paused() const { return run().process.paused; }
 
+  void set_alias(const std::string& alias) { run().process.alias = identity_.alias = alias; }
+
   // Of the latest process. Once that has died nothing it registered runs, but it stays valid.
   env::Env env();
   env::Etcd& etcd_of(const std::string& site);  // For an operator, who reaches both.

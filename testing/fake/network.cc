@@ -13,6 +13,7 @@ std::unique_ptr<env::Channel> Network::Endpoint::connect(const std::string& node
   });
   const auto found = network.latest_endpoint_.find(node);
   Endpoint* callee = found == network.latest_endpoint_.end() ? nullptr : found->second;
+  if (node == process.machine && !process.alias.empty()) callee = this;
   const Process& remote = callee != nullptr ? callee->process : network.nobody_;
   const auto make_socket = [&](const Process& from, const Process& to) {
     return std::make_shared<Socket>(network.scheduler_, from, network.wire(from, to),
@@ -70,12 +71,12 @@ Result<env::Peer> Network::Endpoint::signer_of(ByteView statement, ByteView sign
 
 env::Network& Network::attach(const Process& process) {
   endpoints_.push_back(std::make_unique<Endpoint>(*this, process));
-  latest_endpoint_[process.machine] = endpoints_.back().get();
+  if (process.alias.empty()) latest_endpoint_[process.machine] = endpoints_.back().get();
   return *endpoints_.back();
 }
 
 void Network::detach(const Process& process, bool silently) {
-  latest_endpoint_.at(process.machine)->is_powered_off |= silently;
+  if (process.alias.empty()) latest_endpoint_.at(process.machine)->is_powered_off |= silently;
   for (const Connection& connection : connections_) {
     for (Socket* socket : {connection.client.get(), connection.server.get()}) {
       if (&socket->process() == &process) silently ? socket->abandon() : socket->close();
@@ -99,11 +100,11 @@ Wire& Network::wire(const Process& from, const Process& to) {
 }
 
 bool Network::is_in(const Process& process, const std::string& place) {
-  return place == process.machine || place == process.site || place == kAnywhere;
+  return place == process.place() || place == process.site || place == kAnywhere;
 }
 
 bool Network::is_blocked(const Process& from, const Process& to) const {
-  return from.machine != to.machine && std::ranges::any_of(blocks_, [&](const auto& block) {
+  return from.place() != to.place() && std::ranges::any_of(blocks_, [&](const auto& block) {
            const auto& [source, destination] = block;
            // An isolated site still works inside.
            if (source == kAnywhere) return is_in(to, destination) && !is_in(from, destination);

@@ -21,6 +21,9 @@ struct Process {
   bool alive = true;
   bool paused = false;
   const Nanos* network_delay = nullptr;  // Its machine's.
+  std::string alias;                     // Once another machine has its name.
+
+  const std::string& place() const { return alias.empty() ? machine : alias; }  // For faults.
 };
 
 class Scheduler {

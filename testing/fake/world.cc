@@ -14,6 +14,15 @@ Machine& World::add_machine(const std::string& name, const std::string& site) {
   return add({.machine = name, .site = site});
 }
 
+Machine& World::replace_machine(const std::string& name, const std::string& alias) {
+  auto old = machines_.extract(name);
+  old.key() = alias;
+  Machine& replaced = machines_.insert(std::move(old)).position->second;
+  replaced.set_alias(alias);
+  network_.refresh();
+  return add_machine(name, replaced.site());
+}
+
 Machine& World::add_operator(const std::string& name, const std::string& site) {
   return add({.machine = name, .site = site, .is_operator = true});
 }

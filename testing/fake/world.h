@@ -31,6 +31,9 @@ class World {
   Machine& add_machine(const std::string& name, const std::string& site);
   // The same, but its peers see an operator's certificate.
   Machine& add_operator(const std::string& name, const std::string& site);
+  // Gives the name to a new machine. The old one runs on with the same certificate, but is no
+  // longer called. To machine() and to faults it is `alias`.
+  Machine& replace_machine(const std::string& name, const std::string& alias);
   Machine& machine(const std::string& name) { return machines_.at(name); }
   Network& network() { return network_; }
   Etcd& etcd(const std::string& site) { return etcds_.try_emplace(site, scheduler_).first->second; }

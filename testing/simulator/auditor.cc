@@ -22,7 +22,10 @@ void Auditor::begin_drill(Nanos age) {
 void Auditor::read_drill() {
   if (started_.node_of.empty()) return;
   for (const auto& [name, part] : *drill_parts_) {
-    if (!history::has_shard(started_.point, part.shard)) continue;
+    if (!history::has_shard(started_.point, part.shard)) {
+      cluster_.oracle().check_may_lack(started_.point.cut(), part);
+      continue;
+    }
     read({part, started_.node_of.at(part.shard), started_.point.cut(),
           started_.export_name(part.shard, "")});
   }

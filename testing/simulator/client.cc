@@ -23,6 +23,21 @@ Place block_at(const Part& part, std::uint64_t offset_in_image) {
           std::min(store::kBlockBytes, volume->size - offset)};
 }
 
+std::uint64_t end_of(const Place& place) { return place.offset + place.length; }
+
+// A long one that is not aligned may go on as its first sector, its last, and the rest:
+// docs/nbd.md.
+std::vector<Place> pieces_of_zeroing(const Place& all) {
+  using nbd::kSectorBytes;
+  if (all.length <= nbd::kMostBytesInOneGo || (all.offset | all.length) % kSectorBytes == 0)
+    return {all};
+  const std::uint64_t second = (all.offset / kSectorBytes + 1) * kSectorBytes;
+  const std::uint64_t last = (end_of(all) - 1) / kSectorBytes * kSectorBytes;
+  return {{all.volume, all.offset, second - all.offset},
+          {all.volume, second, last - second},
+          {all.volume, last, end_of(all) - last}};
+}
+
 Callback<Status> when_changed(Callback<> done) {
   return [done = std::move(done)](const Status& changed) mutable {
     if (changed && done) done();
@@ -133,6 +148,7 @@ void Client::check_nobody_else_serves() {
 void Client::connect() {
   lifetime_.renew();
   outstanding_.clear();
+  widening_.clear();
   if (std::exchange(has_new_owner_, false) || (is_connected() && tenancy_->may_be_refused)) {
     tenancy_->exports = exports_;
   }
@@ -296,11 +312,30 @@ void Client::write(Place place, bool fua, Callback<> done) {
 
 void Client::write_bytes(Place place, const Bytes& data, bool fua, Callback<> done) {
   if (!is_ready()) return;
+  widening_.emplace_back(Place{place.volume, place.offset, data.size()}, data);
   fronts_[place.volume]->write(place.offset, data, fua, when_changed(std::move(done)));
+}
+
+void Client::check_widening(Place place, ByteView data) {
+  const auto sent = std::ranges::find_if(widening_, [&](const Change& change) {
+    return change.place.volume == place.volume && change.place.offset < end_of(place) &&
+           place.offset < end_of(change.place);
+  });
+  if (sent != widening_.end() && place.offset <= sent->place.offset &&
+      end_of(sent->place) <= end_of(place)) {
+    Bytes right(history_->image().substr(in_image(place), place.length));
+    sent->data.resize(sent->place.length);
+    sent->data.copy(&right[sent->place.offset - place.offset], sent->data.size());
+    widening_.erase(sent);
+    if (data == right) return;
+  }
+  oracle_.report(fmt::format("{} gets {} bytes at {} that are no change as it was sent", part_.name,
+                             place.length, in_image(place)));
 }
 
 void Client::send_write(Place place, ByteView data, bool fua, Callback<> done) {
   if (!is_ready()) return;
+  check_widening(place, data);
   const std::uint64_t piece = data.size() > kMostUntornBytes ? kTornPieceBytes : data.size();
   const std::uint64_t offset = in_image(place);
   for (std::uint64_t at = 0; at < data.size(); at += piece) {
@@ -319,12 +354,17 @@ void Client::send_write(Place place, ByteView data, bool fua, Callback<> done) {
 
 void Client::zero(Place place, bool fua, Callback<> done) {
   if (!is_ready()) return;
+  for (const Place& piece : widens_ ? pieces_of_zeroing(place) : std::vector{place}) {
+    widening_.push_back({piece});
+  }
   fronts_[place.volume]->zero(place.offset, place.length, fua, when_changed(std::move(done)));
 }
 
 void Client::send_zero(Place place, bool fua, Callback<> done) {
   if (!is_ready()) return;
-  history_->send(in_image(place), Bytes(place.length, '\0'), oracle_.now());
+  const Bytes zeroes(place.length, '\0');
+  check_widening(place, zeroes);
+  history_->send(in_image(place), zeroes, oracle_.now());
   exports_[place.volume]->zero(place.offset, place.length, fua,
                                on_changed(history_->head(), std::move(done)));
 }

@@ -5,6 +5,7 @@
 // no fault in its own site is reported.
 #pragma once
 
+#include <list>
 #include <map>
 #include <memory>
 #include <vector>
@@ -54,6 +55,12 @@ class Client {
     std::optional<Place> read;
   };
 
+  // As it was given to the widener.
+  struct Change {
+    Place place;
+    Bytes data;  // Empty for zeroes.
+  };
+
   void poll();
   Nanos last_mended_at();
   std::optional<wire::Epoch> epoch_served_by(const std::string& name) const;
@@ -68,6 +75,8 @@ class Client {
   bool is_connected() const;
   std::uint64_t in_image(Place place) const;
   Callback<Status> on_changed(History::Prefix prefix, Callback<> done);
+  // What the widener passes on must be one whole change, in its turn, and alter no other byte.
+  void check_widening(Place place, ByteView data);
   // These three take what the widener passes on.
   void send_write(Place place, ByteView data, bool fua, Callback<> done);
   void send_zero(Place place, bool fua, Callback<> done);
@@ -95,6 +104,7 @@ class Client {
   std::vector<std::shared_ptr<nbd::Export>> exports_;
   std::vector<std::shared_ptr<nbd::Export>> fronts_;  // As a session puts them before those.
   History* history_ = nullptr;                        // Once the part has been read.
+  std::list<Change> widening_;                        // Oldest first.
   bool widens_ = true;
   bool is_broken_ = false;
   bool has_met_bad_block_ = false;

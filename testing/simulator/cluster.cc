@@ -159,12 +159,12 @@ Status Cluster::promote(const std::string& site, bool without_etcd) {
   return read_back(site);
 }
 
-Status Cluster::confirm(const std::string& site) {
+Status Cluster::confirm(const std::string& site, bool trusts_etcd) {
   admin::Desk there(console(site).env(), config(), await_in(world_), [](const std::string&) {});
   for (int tries = 0; tries < 100; ++tries) {
     admin::proto::Request order;
     order.set_confirm(there.ask(site).highest.epoch().number());
-    order.set_trusts_etcd(true);
+    order.set_trusts_etcd(trusts_etcd);
     const auto answers = there.order(site, order);
     TRY(answers);
     auto is_running = [this](const auto& entry) { return machine(entry.first).is_running(); };

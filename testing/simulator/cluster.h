@@ -56,7 +56,8 @@ class Cluster {
   Status await_local_copies(Nanos limit = 30s);
   // Runs one promotion to its end, and checks the image through the exports.
   Status promote(const std::string& site, bool without_etcd = false);
-  Status confirm(const std::string& site);  // Gives the operator's word to every node that runs.
+  // Gives the operator's word to every node that runs.
+  Status confirm(const std::string& site, bool trusts_etcd = false);
   Status rejoin(const std::string& site);
   Status switch_over(const std::string& site);
   Status await_command(const std::string& site);  // Gives the outcome of its console's command.

@@ -41,12 +41,44 @@ Hosts::~Hosts() {
   for (const auto& [name, host] : hosts_) machine(name).kill();
 }
 
+Hosts::Host& Hosts::add_host(fake::Machine& machine) {
+  Host& host = hosts_[machine.name()];
+  machine.on_death([&host] { host.process.reset(); });
+  machine.kill();
+  return host;
+}
+
+std::vector<std::string> Hosts::machines_of(const std::string& site) const {
+  std::vector<std::string> names;
+  for (const auto& [name, host] : hosts_) {
+    if (machine(name).site() == site) names.push_back(name);
+  }
+  return names;
+}
+
+std::string Hosts::replace_living_machine(const std::string& name) {
+  std::string alias = fmt::format("old-{}-{}", name, hosts_.size());
+  auto entry = hosts_.extract(name);
+  entry.key() = alias;
+  Host& old = hosts_.insert(std::move(entry)).position->second;
+  Host& fresh = add_host(world_.replace_machine(name, alias));
+  fresh.machine_id = old.machine_id + "new";
+  fresh.is_installed = old.is_installed;
+  fresh.starts = old.starts;
+  fresh.swapped_at = world_.now();
+  old.is_retired = old.is_replaced = true;
+  return alias;
+}
+
+void Hosts::switch_off_replaced_machines() {
+  for (const auto& [name, host] : hosts_) {
+    if (host.is_replaced && machine(name).is_running()) machine(name).power_cut();
+  }
+}
+
 void Hosts::edit(config::Config file) {
   for (const auto& [name, node] : file.nodes) {
-    if (hosts_.contains(name)) continue;
-    fake::Machine& machine = world_.add_machine(name, node.site);
-    machine.on_death([&host = hosts_[name]] { host.process.reset(); });
-    machine.kill();
+    if (!hosts_.contains(name)) add_host(world_.add_machine(name, node.site));
   }
   Parts parts = parts_of(file);
   files_.push_back({texts_.add(std::move(file)), std::move(parts)});
@@ -58,6 +90,10 @@ void Hosts::give_own_file(const std::string& name, config::Config file) {
 
 Status Hosts::reload(admin::Desk& desk, admin::ReloadOptions options) {
   return texts_.reload(desk, files_.back().document, options);
+}
+
+Status Hosts::reload(admin::Desk& desk, config::Config file, admin::ReloadOptions options) {
+  return texts_.reload(desk, texts_.add(std::move(file)), options);
 }
 
 Status Hosts::hand(const std::string& name) {
@@ -196,7 +232,12 @@ bool Hosts::is_troubled(const std::string& site) const {
 }
 
 void Hosts::watch() {
-  for (auto& [name, host] : hosts_) host.may_fail |= has_disk_fault(name);
+  for (auto& [name, host] : hosts_) {
+    host.may_fail |= has_disk_fault(name);
+    if (machine(name).disk().faults() != fake::DiskFaults{}) host.disk_failed_at = world_.now();
+    if (host.is_replaced && this->host(name) != nullptr)
+      troubled_at_[machine(name).site()] = world_.now();
+  }
   for (const auto& [name, site] : config().sites) {
     if (is_troubled(name)) troubled_at_[name] = world_.now();
   }

@@ -38,6 +38,8 @@ class Hosts {
   }
   Status reload(admin::Desk& desk,
                 admin::ReloadOptions options = {.may_remove = true, .leaves_stale_files = true});
+  // Of a file that the operator does not keep. The desk must have its config.
+  Status reload(admin::Desk& desk, config::Config file, admin::ReloadOptions options);
   // As Files::hand, with the operator's file or another.
   Status hand(const std::string& name);
   Status hand(const std::string& name, config::Config file);
@@ -59,7 +61,16 @@ class Hosts {
   void install(const std::string& name, bool is_installed) {
     hosts_.at(name).is_installed = is_installed;
   }
-  void retire(const std::string& name) { hosts_.at(name).is_retired = true; }  // Nor will it again.
+  // Nor has it while it is retired.
+  void retire(const std::string& name, bool is_retired = true) {
+    hosts_.at(name).is_retired = is_retired;
+  }
+  // Also those that were removed or replaced.
+  std::vector<std::string> machines_of(const std::string& site) const;
+  // The node gets a machine with an empty disk, which waits for start(). The old one runs on, as a
+  // retired host under the name that this gives.
+  std::string replace_living_machine(const std::string& name);
+  void switch_off_replaced_machines();
   // From its next start on, it takes its machine for another.
   void replace_machine(const std::string& name) { hosts_.at(name).machine_id += "new"; }
   bool is_stopping(const std::string& name) const { return hosts_.at(name).is_stopping; }
@@ -79,6 +90,8 @@ class Hosts {
     return is_damaged(name) || swapped_at(name) != Nanos::min();
   }
 
+  // When its disk was last seen to be full or failing.
+  Nanos disk_failed_at(const std::string& name) const { return hosts_.at(name).disk_failed_at; }
   // Its own disk has given this run of it a reason to fail requests, or it was told to stop.
   bool may_fail(const std::string& name) const;
   // When a node of the site last started while no other ran.
@@ -98,13 +111,16 @@ class Hosts {
     std::string machine_id;
     bool is_installed = false;
     bool is_retired = false;
+    bool is_replaced = false;
     std::uint64_t starts = 0;
+    Nanos disk_failed_at = Nanos::min();
     bool is_damaged = false;
     Nanos swapped_at = Nanos::min();
     bool may_fail = false;
     bool is_stopping = false;
   };
 
+  Host& add_host(fake::Machine& machine);
   const config::Document& file_on(const std::string& name) const;
   bool has_disk_fault(const std::string& name) const;
   bool is_troubled(const std::string& site) const;

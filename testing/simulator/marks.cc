@@ -23,27 +23,6 @@ Bytes block_on(const Hosts& hosts, const std::string& node, const std::string& p
   return content;
 }
 
-// Those that are kept out of a place that could not be read: see docs/formats/checksums.md.
-Holes unplaced_marks(const Hosts& hosts, const std::string& node, const Part& part) {
-  const fake::Disk& disk = hosts.machine(node).disk();
-  Holes marks;
-  for (const std::string& path : disk.files()) {
-    if (!path.contains(".unplaced/") || path.ends_with(".new")) continue;
-    const auto superblock = read_superblock(disk, folder_of(part.shard));
-    if (!superblock) break;
-    for (const store::pb::Volume& volume : superblock->volumes()) {
-      const std::string folder = fmt::format("{}/checksums/{}.unplaced/", folder_of(part.shard),
-                                             volume.checksums().serial());
-      const auto place = place_of(part, volume_id(volume.name()));
-      if (!place || !path.starts_with(folder)) continue;
-      const std::uint64_t at = std::stoull(path.substr(folder.size())) * kBlockBytes;
-      if (hosts.wounds().may_have_cost(volume.name(), {at, kBlockBytes}))
-        marks.insert(place->offset + at);
-    }
-  }
-  return marks;
-}
-
 }  // namespace
 
 Holes marks_in(const Image& image, const Part& part) {
@@ -77,9 +56,35 @@ bool has_no_second_copy_of(const Hosts& hosts, const std::string& source, const 
              });
 }
 
-Holes MarkWatch::holes_in(const std::string& node, const Part& part, const Image& held) const {
+// See docs/formats/checksums.md. Such a file may outlast a write to its place, and then means
+// nothing.
+Holes MarkWatch::unplaced_marks(const std::string& node, const Part& part) {
+  const fake::Disk& disk = hosts_.machine(node).disk();
+  auto& places = beneath_[{node, hosts_.swapped_at(node), part.name}];
+  auto before = std::exchange(places, {});
+  Holes marks;
+  for (const std::string& path : disk.files()) {
+    if (!path.contains(".unplaced/") || path.ends_with(".new")) continue;
+    const auto superblock = read_superblock(disk, folder_of(part.shard));
+    if (!superblock) break;
+    for (const store::pb::Volume& volume : superblock->volumes()) {
+      const std::string folder = fmt::format("{}/checksums/{}.unplaced/", folder_of(part.shard),
+                                             volume.checksums().serial());
+      const auto place = place_of(part, volume_id(volume.name()));
+      if (!place || !path.starts_with(folder)) continue;
+      const std::uint64_t at = std::stoull(path.substr(folder.size())) * kBlockBytes;
+      const Bytes there = block_on(hosts_, node, volume_path(part, {.name = volume.name()}), at);
+      places[path] = before.try_emplace(path, there).first->second;
+      if (places[path] == there && hosts_.wounds().may_have_cost(volume.name(), {at, kBlockBytes}))
+        marks.insert(place->offset + at);
+    }
+  }
+  return marks;
+}
+
+Holes MarkWatch::holes_in(const std::string& node, const Part& part, const Image& held) {
   Holes holes = marks_in(held, part);
-  holes.merge(unplaced_marks(hosts_, node, part));
+  holes.merge(unplaced_marks(node, part));
   holes.merge(hosts_.wounds().unreliable(node, part));
   return holes;
 }

@@ -21,7 +21,7 @@ class MarkWatch {
   explicit MarkWatch(const Hosts& hosts) : hosts_(hosts) {}
 
   // The blocks that say nothing of what the node's copy should hold: marked, or struck there.
-  Holes holes_in(const std::string& node, const Part& part, const Image& held) const;
+  Holes holes_in(const std::string& node, const Part& part, const Image& held);
   // With each image that the copy commits, in turn. `right` is what it should be, if that is known.
   Status check(std::uint64_t epoch, const std::string& node, const Part& part, const Image& held,
                const std::optional<Image>& right);
@@ -32,12 +32,15 @@ class MarkWatch {
     Image image;
   };
 
+  Holes unplaced_marks(const std::string& node, const Part& part);
   bool is_on_disk(const std::string& node, const Part& part, std::uint64_t offset,
                   ByteView block) const;
 
   const Hosts& hosts_;
   // By epoch, node and part.
   std::map<std::tuple<std::uint64_t, std::string, std::string>, Look> last_;
+  // By node, disk and part: what lay in the place of each file of marks when that was first seen.
+  std::map<std::tuple<std::string, Nanos, std::string>, std::map<std::string, Bytes>> beneath_;
 };
 
 }  // namespace tidemark::simulator

@@ -1,8 +1,9 @@
 #include "simulator/moves.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <array>
 
-#include "admin/move.h"
 #include "group/placement.h"
 #include "simulator/lasting.h"
 #include "wire/owners.h"
@@ -141,19 +142,6 @@ void order_move(Mayhem& m) {
   });
 }
 
-Status run_move(Mayhem& m, admin::Desk& desk, const admin::MoveWish& wish) {
-  auto plan = admin::plan_move(desk, m.cluster.source(), wish);
-  TRY(plan);
-  auto expect_refusals = [&](const auto&...) {
-    for (const admin::Move& move : plan->moves)
-      m.cluster.oracle().ownership().expect_move(move.shard);
-    return Status{};
-  };
-  TRY(expect_refusals());
-  return admin::carry_out(desk, *plan,
-                          {[&](const std::string& step) { desk.say(step); }, expect_refusals});
-}
-
 void move(Mayhem& m) {
   const std::string name = m.random.chance(0.5)
                                ? any_owner(m)
@@ -171,6 +159,26 @@ constexpr auto kStrikes = std::to_array<Strike>({
 });
 
 }  // namespace
+
+Status run_move(Mayhem& m, admin::Desk& desk, const admin::MoveWish& wish, const Status& stopping) {
+  auto plan = admin::plan_move(desk, m.cluster.source(), wish);
+  TRY(plan);
+  std::vector<ExpectedMove*> expected;
+  for (const admin::Move& move : plan->moves) {
+    expected.push_back(&m.cluster.oracle().ownership().expect_move(move.shard));
+    expected.back()->parts = nullptr;
+  }
+  const absl::Cleanup on_end = [&] {
+    for (ExpectedMove* move : expected) move->parts = &m.cluster.hosts().parts();
+  };
+  Status moved = admin::carry_out(
+      desk, *plan,
+      {[&](const std::string& step) { desk.say(step); }, [&](const auto&...) { return stopping; }});
+  for (ExpectedMove* move : expected) {
+    move->was_refused = !moved && moved.error().message.starts_with("nothing was moved");
+  }
+  return moved;
+}
 
 void fit_for_moves(Shape& shape, fake::Random& random) {
   shape.source_copies = shape.standby_copies = 2;

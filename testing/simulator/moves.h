@@ -1,6 +1,7 @@
 // Changes of owner in random runs: ordered moves, lost hosts, and faults at each step of both.
 #pragma once
 
+#include "admin/move.h"
 #include "simulator/mayhem.h"
 
 namespace tidemark::simulator {
@@ -11,6 +12,9 @@ void fit_for_moves(Shape& shape, fake::Random& random);
 std::span<const Strike> all_moves();
 // A host of a healthy group is lost, nobody acts, and its shards must be served again in time.
 Status survive_a_lost_host(Mayhem& m);
+// As `tidemark move`. `stopping` is what comes of stopping the engines.
+Status run_move(Mayhem& m, admin::Desk& desk, const admin::MoveWish& wish,
+                const Status& stopping = {});
 Status move_all_home(Mayhem& m, Chore& chore);
 // Some handovers in a row, each once the last has settled.
 void move_back_and_forth(Mayhem& m);

@@ -24,6 +24,14 @@ struct Tenancy {
   bool may_be_refused = false;
 };
 
+// It may end one tenancy of each part of the shard's databases.
+struct ExpectedMove {
+  std::string shard;
+  const Parts* parts = nullptr;  // That there were. Null while its command runs.
+  bool was_refused = false;      // So it may end none after all.
+  std::set<std::string> ended;
+};
+
 class Ownership {
  public:
   Ownership(Hosts& hosts, Callback<const std::string&> report);
@@ -33,11 +41,10 @@ class Ownership {
   void note_reopened(const Tenancy& tenancy, History::Prefix kept);
   // For a request that is sent now. Call the result if it succeeds, however late.
   Callback<> on_success(Tenancy& tenancy, History::Prefix written = 0);
-  // Each handover may end one tenancy of each part of the shard's databases.
   bool excuse_refusal(Tenancy& tenancy);
   void close_stale_connections(const std::string& part);
 
-  void expect_move(const std::string& shard);  // An operator is about to order that.
+  ExpectedMove& expect_move(const std::string& shard);  // An operator is about to order that.
   // Every stale client of the node sends at once, as queued requests do when a machine wakes.
   void pester(const std::string& node);
   std::uint64_t changes_of_owner() const { return changes_of_owner_; }  // Counted by part.
@@ -65,9 +72,7 @@ class Ownership {
   std::vector<Tenancy*> stale_;
   std::map<InEpoch, Reign> reigns_;      // By part.
   std::map<InEpoch, Nanos> dead_since_;  // By export name.
-  std::map<std::string, int> refusals_;  // That each part may still meet.
-  // By shard whose move is still expected: the parts that it was counted for.
-  std::map<std::string, std::set<std::string>> forewarned_;
+  std::deque<ExpectedMove> expected_moves_;
   std::uint64_t changes_of_owner_ = 0;
   Lifetime lifetime_;
 };

@@ -93,7 +93,7 @@ TEST(Lossless, APlanNamesTheWordThatWouldShipTheSavedWrites) {
   ASSERT_FALSE(rig.plan().is_empty());
   EXPECT_THAT(rig.plan().shards.front().loses_because,
               HasSubstr("`tidemark confirm --trust-etcd`"));
-  ASSERT_OK(cluster.confirm("east"));
+  ASSERT_OK(cluster.confirm("east", /*trusts_etcd=*/true));
   ASSERT_OK(rig.restore(false));
   expect_nothing_is_lost(rig);
 }
