@@ -39,10 +39,16 @@ void Auditor::begin_snapshot(Nanos age) {
   if (snapshots_begun_ % 3 == 2) order.databases = {parts->begin()->second.volumes[0].database};
   site_snapshots_ =
       std::make_unique<history::SiteSnapshots>(env, cluster_.config(), cluster_.standby());
-  site_snapshots_->create(order, [this, parts](const Result<history::SnapshotStatus>& made) {
-    if (made) snapshots_.push_back({*made, parts});
+  const Nanos now = cluster_.world().now();
+  site_snapshots_->create(order, [this, parts, now](const Result<history::SnapshotStatus>& made) {
+    if (made) {
+      snapshots_.push_back({*made, parts});
+      watch_.note_made(*made, *parts, now);
+    }
     if (snapshots_.size() < 3) return;
-    site_snapshots_->remove(snapshots_.end()[-2].status.about.name(), false, [](const auto&) {});
+    const std::string& name = snapshots_.end()[-2].status.about.name();
+    watch_.expect_deletion(name);
+    site_snapshots_->remove(name, false, [](const auto&) {});
   });
 }
 

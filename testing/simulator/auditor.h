@@ -7,6 +7,7 @@
 #include "history/verification.h"
 #include "simulator/bitmaps.h"
 #include "simulator/cluster.h"
+#include "simulator/snapshot_watch.h"
 
 namespace tidemark::simulator {
 
@@ -21,6 +22,8 @@ class Auditor {
   // Of one database or of all, in turn. It also deletes one, once there are several.
   void begin_snapshot(Nanos age);
   void read_snapshots();  // On every copy.
+  bool has_snapshot() const { return !snapshots_.empty(); }
+  Status await_snapshots() { return watch_.await_all(); }
 
  private:
   struct Reading {
@@ -44,6 +47,7 @@ class Auditor {
   const Parts* drill_parts_ = nullptr;
   std::unique_ptr<history::SiteSnapshots> site_snapshots_;
   std::vector<Snapshot> snapshots_;
+  SnapshotWatch watch_{cluster_};
   Bitmaps bitmaps_{cluster_};
   std::size_t snapshots_begun_ = 0;
   std::unique_ptr<history::Verification> verification_;

@@ -28,6 +28,7 @@ Status salvage_by_comparing(Cluster& cluster, Chore& chore, admin::Desk& desk,
 
 // --- disk_loss.cc
 void lose_source_disk(Mayhem& m);
+void replace_source_host(Mayhem& m);           // Whose old machine lives on.
 void restore_source(Mayhem& m, Chore& chore);  // Until every shard serves.
 
 }  // namespace tidemark::simulator

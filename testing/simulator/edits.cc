@@ -5,6 +5,7 @@
 #include "group/placement.h"
 #include "simulator/commands.h"
 #include "simulator/moves.h"
+#include "simulator/old_hosts.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -48,7 +49,17 @@ void apply(Mayhem& m, Chore& chore, config::Config file) {
     chore.sleep(m.random.between(0ms, 200ms));
     restart(m, m.any_node());
   }
+  const auto is_run_twice = std::make_shared<bool>(m.random.chance(0.25));
+  if (*is_run_twice) {
+    m.chores.begin([&m, is_run_twice](Chore& other) {
+      other.sleep(m.random.between(0ms, 100ms));
+      std::ignore = other.attempt(
+          "a second reload", [&m](admin::Desk& desk) { return m.cluster.hosts().reload(desk); });
+      *is_run_twice = false;
+    });
+  }
   reload_until_done(m, chore);
+  chore.wait_until([&] { return !*is_run_twice; });
 }
 
 std::string new_name(Mayhem& m, const std::string& stem) {
@@ -68,13 +79,16 @@ void prefill(Mayhem& m, const Part& part) {
   }
 }
 
-void stop_for_good(Mayhem& m, Chore& chore, const std::string& node) {
+void remove_node(Mayhem& m, Chore& chore, const std::string& node, config::Config file) {
+  const Parts& parts = m.cluster.hosts().parts();
   m.say("removes " + node);
   m.cluster.hosts().retire(node);
   m.cluster.hosts().stop(node);
   chore.sleep(m.any_duration());
   m.cluster.machine(node).kill();
   chore.sleep(20ms);  // Hosts::troubled_at() must see it while the config still has it.
+  apply(m, chore, std::move(file));
+  if (m.random.chance(0.7)) bring_back_removed_host(m, chore, node, parts);
 }
 
 // A new node that etcd told of an epoch from before the promotion withholds its shard.
@@ -94,8 +108,7 @@ void remove_source_host(Mayhem& m, Chore& chore, config::Config file) {
   for (const auto& [name, part] : m.cluster.hosts().parts()) {
     if (!file.shards.contains(part.shard)) chore.stop_clients(name);
   }
-  stop_for_good(m, chore, node);
-  apply(m, chore, std::move(file));
+  remove_node(m, chore, node, std::move(file));
 }
 
 void remove_standby_host(Mayhem& m, Chore& chore, config::Config file) {
@@ -106,8 +119,7 @@ void remove_standby_host(Mayhem& m, Chore& chore, config::Config file) {
     if (shard.home.at(site) == node) shard.home[site] = file.copies_of(shard, site).back();
   }
   file.nodes.erase(node);
-  stop_for_good(m, chore, node);
-  apply(m, chore, std::move(file));
+  remove_node(m, chore, node, std::move(file));
 }
 
 }  // namespace

@@ -16,6 +16,8 @@ class Handover {
   void cancel();          // A switchover, which a later step() then runs again.
   // The source serves, and the other site is its standby. True before the first begin().
   bool is_done();
+  const std::string& site() const { return site_; }
+  bool is_planned() const { return kind_ == Kind::kSwitchover; }
 
   bool has_lost_etcd(const std::string& site) const {
     return kind_ == Kind::kPromotionWithoutEtcd && site == site_;

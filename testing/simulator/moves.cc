@@ -146,10 +146,13 @@ void move(Mayhem& m) {
   const std::string name = m.random.chance(0.5)
                                ? any_owner(m)
                                : m.random.pick(m.cluster.hosts().parts()).second.database();
-  m.chores.begin([&m, wish = admin::MoveWish{.names = {name}, .is_homeward = m.random.chance(0.3)}](
-                     Chore& chore) {
-    std::ignore = chore.attempt("move", [&](admin::Desk& desk) { return run_move(m, desk, wish); });
-  });
+  const admin::MoveWish wish{.names = {name}, .is_homeward = m.random.chance(0.3)};
+  for (int operators = m.random.one_of({1, 1, 1, 2}); operators > 0; --operators) {
+    m.chores.begin([&m, wish](Chore& chore) {
+      std::ignore =
+          chore.attempt("move", [&](admin::Desk& desk) { return run_move(m, desk, wish); });
+    });
+  }
 }
 
 constexpr auto kStrikes = std::to_array<Strike>({

@@ -95,6 +95,7 @@ void swap_volume(Mayhem& m) {
     const bool is_stopped = m.random.chance(0.5);
     const bool is_in_place = m.random.chance(0.5);
     if (is_stopped) m.cluster.machine(node).kill();
+    disk.disarm();  // A crash with no process to end would leave the disk halted for good.
     for (const auto& [path, content] : older) {
       if (disk.peek(path) == nullptr) continue;
       m.say(fmt::format("{}{} {}{}", node, path, content.empty() ? "is emptied" : "goes back",

@@ -1,5 +1,6 @@
 #include <array>
 
+#include "simulator/blunders.h"
 #include "simulator/corruption.h"
 #include "simulator/mayhem.h"
 #include "simulator/rot.h"
@@ -325,6 +326,7 @@ void change_load(Mayhem& m) { m.cluster.traffic().start(draw_load(m.random)); }
 void hand_over(Mayhem& m, Handover::Kind kind) {
   if (!m.may_hand_over()) return;
   m.handover.begin(kind);
+  if (m.random.chance(0.3)) hand_over_twice(m);
   step_handover(m);
 }
 

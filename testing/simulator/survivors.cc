@@ -25,6 +25,12 @@ void Survivors::on_record(const std::string& site, const wire::SiteRecord& recor
   if (is_just_promoted && epoch.has_back_to()) return;
   const wire::CutName& cut = is_just_promoted ? epoch.parent_cut() : record.committed();
   if (cut.number() == 0) return;
+  // With the standby's commits the source's second copies become local copies, which hold no cut.
+  if (!is_source && hosts_.config().source_copies > 1) {
+    std::erase_if(seen_, [&](const auto& one) {
+      return one.second.epoch == epoch.number() && hosts_.machine(one.first.second).site() != site;
+    });
+  }
   for (const auto& [name, part] : hosts_.parts()) {
     const config::Shard& shard = hosts_.config().shards.at(part.shard);
     for (const std::string& node : hosts_.config().copies_of(shard, site)) {

@@ -1,0 +1,78 @@
+#include "simulator/disaster.h"
+
+#include <ranges>
+
+namespace tidemark::simulator {
+namespace {
+
+constexpr int kAttempts = 3;
+
+void destroy_source(Mayhem& m) {
+  Hosts& hosts = m.cluster.hosts();
+  const std::string site = m.cluster.source();
+  m.say("a disaster strikes " + site);
+  m.cluster.oracle().expect_handover(true);
+  m.chores.abandon();
+  for (const auto& [name, unused] : m.cluster.config().sites) m.cluster.console(name).interrupt();
+  for (const std::string& machine : hosts.machines_of(site)) {
+    hosts.retire(machine);
+    hosts.machine(machine).power_cut();
+  }
+  m.handover.replace_lost_etcd();
+  m.heal();
+  m.cluster.world().etcd(site).faults().down = true;
+}
+
+Status await_every_part(Mayhem& m, const std::string& site) {
+  Cluster& cluster = m.cluster;
+  const admin::Coverage& coverage = cluster.console(site).status().coverage;
+  auto is_settled = [&](const Part& part) {
+    auto may_be_lost = [&](const config::Volume& volume) {
+      return cluster.hosts().wounds().may_have_cost(volume.name, {0, volume.size});
+    };
+    return cluster.traffic().client(site, part.name).is_ready() ||
+           part.is_among(coverage.withheld_volumes) || cluster.hosts().was_added(part) ||
+           std::ranges::any_of(part.volumes, may_be_lost);
+  };
+  const auto parts = std::views::values(cluster.hosts().parts());
+  for (const Part& part : parts) cluster.traffic().client(site, part.name).come_back();
+  cluster.run_for(500ms);  // For the parts that need not serve.
+  if (m.has_harmed_disk(site)) return cluster.oracle().verdict();
+  return cluster.await("every volume to serve at " + site,
+                       [&] { return std::ranges::all_of(parts, is_settled); });
+}
+
+}  // namespace
+
+Status survive_a_disaster(Mayhem& m) {
+  Cluster& cluster = m.cluster;
+  const std::string site = cluster.standby();
+  bool has_an_image =
+      m.handover.is_done() && cluster.oracle().committed_cut() != 0 && !m.has_harmed_disk(site);
+  destroy_source(m);
+  for (const std::string& node : cluster.config().nodes_of(site)) {
+    if (cluster.hosts().may_fail(node)) cluster.hosts().start(node);
+    // One that is half added or half removed must then rule an earlier promotion out.
+    has_an_image &= cluster.machine(node).is_running() || !m.rolled_back_etcds.contains(site);
+  }
+  Console& console = cluster.console(site);
+  const Status is_promotable = cluster.await(
+      "a promotable standby", [&] { return cluster.fresh_status(site).is_promotable; },
+      has_an_image ? 30s : 1s);
+  if (has_an_image) TRY(is_promotable);
+  // It has not heard that it was deposed, and would take the command for a word that it was not.
+  if (console.status().epoch.number() < cluster.oracle().epoch().number())
+    return cluster.oracle().verdict();
+  for (int attempt = 1; attempt <= kAttempts; ++attempt) {
+    const bool is_last_resort = attempt == kAttempts && !is_promotable;
+    console.begin_promotion(
+        false, {}, is_last_resort ? admin::Image::kBeforeRejoin : admin::Image::kCommitted);
+    TRY(cluster.await("the promotion's end", [&] { return !console.is_busy(); }, 120s));
+    if (console.outcome()) return await_every_part(m, site);
+    cluster.run_for(1s);
+  }
+  TRY(cluster.oracle().verdict());
+  return is_promotable && !m.has_harmed_disk(site) ? console.outcome() : Status{};
+}
+
+}  // namespace tidemark::simulator
