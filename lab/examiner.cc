@@ -141,7 +141,8 @@ Result<workload::CheckReport> Examiner::judge(const Result<workload::Exports>& e
   auto report = workload::run_check(options);
   TRY(report);
   note(to_text(*report));
-  if (report->passed()) return report;
+  // No round ends with a host detached or left behind.
+  if (report->passed() && report->withheld_databases.empty()) return report;
   return fail("{} and the rest {}", exports->front().uri, to_text(*report));
 }
 

@@ -76,7 +76,7 @@ def test_either_image_is_right_and_a_failback_leaves_the_sites_equal(lab, image)
     lab.kill("east")
     said = lab.promote(image=image).stdout
     assert "salvage/epoch-1-newest" in said
-    report = json.loads(lab.check(json=True).stdout)
+    report = json.loads(lab.check(json=True, may_withhold=True).stdout)
     assert report["withheld_databases"] == (behind if image == "newest" else [])
     assert (report["loss"]["seconds"] > 4) == (image == "whole"), report
     assert list(lab.dir.glob("data/west-*/shards/*/salvage/epoch-1-newest/*.changes"))

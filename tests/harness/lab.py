@@ -156,9 +156,14 @@ class Lab:
     def start_load(self, site: str = "east", **options: object) -> subprocess.Popen[bytes]:
         return self.spawn("load", *self._workload("load", site, options))
 
-    def check(self, site: str = "west", check: bool = True, **options: object) -> Finished:
+    def check(self, site: str = "west", check: bool = True, may_withhold: bool = False,
+              **options: object) -> Finished:
         """Checks a site's image against what the load recorded."""
-        return run(*self._workload("check", site, options), check=check)
+        done = run(*self._workload("check", site, options), check=check)
+        if done.returncode == 0 and not may_withhold:
+            assert not (json.loads(done.stdout)["withheld_databases"] if options.get("json")
+                        else "each is withheld" in done.stdout), done.stdout
+        return done
 
     def spawn(self, name: str, *arguments: object) -> subprocess.Popen[bytes]:
         """Starts a program that ends with the lab at the latest. Its output is `log(name)`."""
