@@ -158,7 +158,15 @@ void Primary::on_home() {
                                          : sender_ && sender_->is_compared();
           },
           [this] { on_answerable(); }, [this] { set_present(frontend_ && guard_->is_present()); },
-          [this](const mirror::Custody& key) {
+          [this, was_alone = true](const mirror::Custody& key) mutable {
+            // It now answers with no lease, and etcd may forget that. A record past the end of its
+            // tails keeps whoever hears of it from handing the shard over.
+            const bool is_alone = key.state() == mirror::Custody::ALONE;
+            if (!std::exchange(was_alone, is_alone) && is_alone && frontend_ && !heir_.empty() &&
+                rule_holds("going-alone-has-a-position")) {
+              owes_note_ = true;
+              append_owed_note();
+            }
             has_bequeathed_ |=
                 key.state() == mirror::Custody::MIRRORED && key.bequest().bar_ends_with_rejoin();
             site_->station().note_key(terms_.shard, key);
