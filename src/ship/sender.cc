@@ -111,7 +111,8 @@ void Sender::begin_shipping(proto::Progress start) {
     finder.begin_channel(volumes, seed);
     return Status{};
   };
-  haste_.worker().run([finder = finder_.access(), begin] { std::ignore = finder->use(begin); }, {});
+  haste_.worker().run(
+      [finder = finder_.access(), begin] { std::ignore = finder->use(std::ref(begin)); }, {});
   transmitter_ = std::make_unique<Transmitter>(
       env_, outbox_, allowance_, haste_.worker(), finder_, std::move(start), standby_clock_,
       Transmitter::Events{send, [this](const Error& error) { standby_.hang_up(error); },

@@ -49,7 +49,7 @@ Syncer::Syncer(env::Env env, Host& host, Ring ring, Witness witness, std::uint64
 }
 
 template <typename Work, typename Done>
-void Syncer::insist(Lane& lane, Work work, Done done, bool was_stalled) {
+void Syncer::insist(Lane& lane, const Work& work, Done done, bool was_stalled) {
   lane.worker->compute(work, [=, this, &lane](std::invoke_result_t<Work&> outcome) {
     const bool is_stalled = !outcome && outcome.error().code == EAGAIN && !host_.is_halted();
     if (is_stalled != was_stalled) stalled_ += is_stalled ? 1 : -1;

@@ -63,7 +63,7 @@ class Syncer {
   void fill(Lsn head);
   void hold_for(std::move_only_function<Status()> work);
   template <typename Work, typename Done>
-  void insist(Lane& lane, Work work, Done done, bool was_stalled = false);
+  void insist(Lane& lane, const Work& work, Done done, bool was_stalled = false);
   bool goes_on(const Status& status);
   void vouch_soon();
   void vouch();
