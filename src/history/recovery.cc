@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/rules.h"
 #include "env/faults.h"
 
 namespace tidemark::history {
@@ -57,9 +58,12 @@ class Recovery {
     auto newest = open(*layers_.rbegin());
     TRY(newest);
     if (newest->header().store_id() != store.store_id) return fail("its files are of another disk");
+    const bool counts =
+        rule_holds("a-layer-covers-its-graft") || newest->covered() > Lsn{store.grafted_at};
+    const Lsn covered = counts ? newest->covered() : Lsn{};
     // A graft takes a store that is at rest.
     if (newest->header().grafted_at() == store.grafted_at &&
-        (Lsn{newest->header().lsn()} > store.head || newest->covered() < store.in_volumes)) {
+        (Lsn{newest->header().lsn()} > store.head || covered < store.in_volumes)) {
       return fail("the volumes have changed without it");
     }
     TRY(insist([&] { return newest->read_tail(); }));
