@@ -21,3 +21,19 @@ pieces, but the source would call it protected, and nothing would refill it late
 
 **The rest of H7** was mended by the redesign. Readiness: `test_node_waits_for_a_late_device_and_tells_systemd_once_it_serves`. The order of a shutdown, with 18 devices:
 `test_postgresql_boots_rides_through_restarts_and_shuts_down_in_order`. The unit has no `ExecReload` any more.
+
+## If neither copy can hold it (K50)
+
+**Fix.** The source decides, since only it hears both copies, and only it can refill the volume. Once each copy's last answer says that it is too large, the source stores that in its layout,
+and takes the volume for one whose first copy has not begun. So every guard for such a volume applies: it is unprotected, and a promotion withholds it. The standby is told that it was removed, and drops its pieces.
+When a copy has a file for it, the first copy runs.
+
+**Not chosen.** A copy could drop the volume by itself. But a partner that holds it, and is only away, would lose it when it catches up.
+
+**A trap.** A first copy rewrites the volume, and must see every client's writes. A client from before the verdict is not watched, so the copy waits until that has reconnected, and `status` says so.
+
+**Tests.** `UnfitForTheStandby.*`, and `test_a_volume_that_no_standby_can_hold_stalls_no_other`, which was a known bug's.
+
+**Cost.** The volume's writes still cross the link. As in any first copy, its whole database is unprotected, and its shard is not handed over.
+
+**Left.** A *growth* that neither copy can follow still stops the shard. To go on would give up that database's only image at the standby, which nobody has asked for. Such a reload is refused unless both copies are away.

@@ -79,8 +79,11 @@ void Host::follow_document() {
       events_.describe(status);
       describe_unfit(unfit_, keeper_.seat().self().site, status);
     };
+    auto is_too_large = [this](const std::string& volume) {
+      return std::ranges::count(unfit_, volume, &UnfitVolume::name) > 0;
+    };
     node_ = std::make_unique<Node>(env_, config_, name(), keeper_,
-                                   Node::Events{describe, events_.make_room});
+                                   Node::Events{describe, events_.make_room, is_too_large});
     return events_.after_change();
   }
   events_.before_change();

@@ -120,7 +120,7 @@ void Node::make_shards(bool may_block) {
               [this]() -> source::SourceSite& { return source(); },
               [this] { return membership_ && membership_->is_cut_off(); },
               [this](const wire::SiteRecord& news) { membership_->learn(news); }, keepers_,
-              events_.make_room},
+              events_.make_room, events_.is_too_large},
           may_block);
       wire::raise(stored_record_, shard->stored_record());
       shards_[name] = std::move(shard);

@@ -31,6 +31,7 @@ class Node : public nbd::Catalog {
     std::function<void(admin::proto::NodeStatus&)> describe;  // Adds what only the host knows.
     // Its site is about to be promoted, or is. Calls back once the disk has room, perhaps at once.
     std::function<void(Callback<>)> make_room;
+    std::function<bool(const std::string&)> is_too_large;  // So the config lacks that volume.
   };
 
   // Opens the stores, which blocks. `config` and `keeper` outlive it. Destroying it is like a kill.

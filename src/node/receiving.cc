@@ -382,13 +382,23 @@ Status Receiving::refuse_files(const std::string& why) {
 }
 
 Status Receiving::take_layout(const ship::proto::Layout& theirs) {
+  std::vector<std::string> too_large;
   for (const Volume& volume : theirs.volumes()) {
     const config::Volume* configured = configured_as(copy_.shard, volume.name());
     if (configured != nullptr && configured->size >= ship::size_of(volume)) continue;
+    if (configured == nullptr && copy_.events.is_too_large(volume.name())) {
+      too_large.push_back(volume.name());
+      continue;
+    }
     return fail(
         "the sites' configs differ, as that of {} lacks volume {} at its present size: "
         "give both the same file, and run `tidemark reload`",
         copy_.node.name, volume.name());
+  }
+  if (!too_large.empty()) {
+    return std::unexpected(Error{fmt::format("{} cannot hold a file as large as volume {}",
+                                             copy_.node.name, fmt::join(too_large, ", ")),
+                                 EFBIG});
   }
   TRY(take_new_files(theirs));
   const ship::proto::Progress& held = replica_->inbox().durable();

@@ -74,7 +74,12 @@ Status Serving::start(const backlog::Folder& backlog, bool is_just_promoted) {
          give_up_as_stranded(why + ". Put that neighbour's own disk back");
        }),
        [this] { on_noted(); }, [this](const mirror::proto::Note& note) { on_short(note); },
-       [this] { copy_.env.loop.post(lifetime_.guard([this] { on_claimed(); })); }});
+       [this] { copy_.env.loop.post(lifetime_.guard([this] { on_claimed(); })); },
+       [this](const std::string& name, bool is_too_large) {
+         copy_.env.loop.post(lifetime_.guard([=, this] {
+           if (is_serving()) volumes_->set_too_large(name, is_too_large);
+         }));
+       }});
   TRY(primary);
   primary_ = std::move(*primary);
   volumes_.emplace(copy_, *primary_);

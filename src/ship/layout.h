@@ -27,6 +27,8 @@ bool same(const proto::Layout& a, const proto::Layout& b);
 // The same volumes at the same present sizes, whatever their pasts.
 bool has_same_files(const proto::Layout& a, const proto::Layout& b);
 Terms terms_of(std::string shard, wire::Epoch epoch, proto::Layout layout);
+// What the standby is told: the volumes that are too large for it count as removed.
+Terms without_too_large(Terms terms);
 
 // The volumes as they were at `lsn`, as if they had always been so. A half-restored one is
 // not whole.

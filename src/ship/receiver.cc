@@ -288,6 +288,12 @@ void Receiver::acknowledge() {
   if (std::exchange(acknowledged_members_, members) != members) {
     ack.mutable_members()->Assign(members.begin(), members.end());
   }
+  if (terms_.layout) {
+    for (const std::uint32_t id : terms_.layout->removed()) {
+      const auto size = inbox_.store().volume_size(VolumeId{id});
+      if (size) (*ack.mutable_unused_files())[id] = *size;
+    }
+  }
   ack.set_is_full(is_full());
   ack.set_is_sick(events_.is_sick());
   ack.set_is_slow_to_read(resolver_.is_slow());

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "base/rules.h"
+#include "ship/layout.h"
 #include "wire/pack.h"
 
 namespace tidemark::ship {
@@ -19,7 +20,8 @@ Sender::Sender(env::Env env, Outbox& outbox, refer::Finder& finder, pace::Client
     : env_(env),
       outbox_(outbox),
       finder_(finder),
-      terms_(std::move(terms)),
+      layout_(terms.layout.value_or(proto::Layout{})),
+      terms_(without_too_large(std::move(terms))),
       events_(std::move(events)),
       allowance_(pacing, terms_.shard,
                  {[this] { return transmitter_ ? transmitter_->demand() : pace::Demand{}; },
@@ -32,7 +34,8 @@ Sender::Sender(env::Env env, Outbox& outbox, refer::Finder& finder, pace::Client
                 [this](proto::ToSource message) { on_message(std::move(message)); },
                 [this](const Error& error) { end_session(error); },
                 [this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
-                [this] { return outbox_.summary().base; }}) {}
+                [this] { return outbox_.summary().base; },
+                [this](const std::string& volume) { events_.on_fit(volume, true); }}) {}
 
 void Sender::on_progress() {
   if (transmitter_) transmitter_->pump();
@@ -140,6 +143,14 @@ void Sender::on_ack(const proto::Ack& ack) {
   const Lsn committed{ack.committed().source_position().lsn()};
   if (delivered_->round() == 0 && committed <= Lsn{delivered_->exact().lsn()}) {
     outbox_.on_committed(committed, !ack.has_whole());
+  }
+  for (const auto& [id, bytes] : ack.unused_files()) {
+    for (const proto::Volume& volume : layout_.volumes()) {
+      if (volume.is_too_large() && volume_id(volume.name()) == VolumeId{id} &&
+          bytes >= size_of(volume)) {
+        events_.on_fit(volume.name(), false);
+      }
+    }
   }
   transmitter_->on_ack(ack);
 }

@@ -49,11 +49,13 @@ struct SenderStatus {
 
 class Sender {
  public:
-  // Neither may destroy the sender before it returns.
+  // None may destroy the sender before it returns.
   struct Events {
     Callback<wire::Epoch> on_higher_epoch;
     // The standby holds writes that this disk does not. Nothing has been sent, or will be.
     Callback<> on_writes_lost;
+    // Again and again while a volume's `is_too_large` is not this.
+    Callback<const std::string&, bool> on_fit = [](const std::string&, bool) {};
   };
 
   // Only this sender may use `finder` while it lives.
@@ -90,6 +92,7 @@ class Sender {
   env::Env env_;
   Outbox& outbox_;
   env::Loan<refer::Finder> finder_;
+  proto::Layout layout_;  // With the volumes that `terms_` leaves out.
   Terms terms_;
   Events events_;
   pace::Allowance allowance_;

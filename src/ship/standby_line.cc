@@ -36,6 +36,7 @@ StandbyLine::StandbyLine(env::Env env, Terms terms, Events events)
                [this](const Error& error) {
                  events_.on_close(error);
                  ++closes_;
+                 too_large_.erase(this->node());
                  tried_in_vain_.insert(this->node());
                  note_unusable();
                  if (nodes_.size() > 1) try_next_copy(kOtherCopyDelay);
@@ -112,6 +113,15 @@ void StandbyLine::note_image(const proto::ToSource& message) {
   }
 }
 
+// A copy that is silent may have the volume, and would lose it to a partner that lacks it.
+void StandbyLine::note_too_large(const proto::Refusal& refusal) {
+  too_large_[node()] = {refusal.too_large().begin(), refusal.too_large().end()};
+  for (const std::string& volume : refusal.too_large()) {
+    auto says_so = [&](const std::string& copy) { return too_large_[copy].contains(volume); };
+    if (std::ranges::all_of(nodes_, says_so)) events_.on_too_large(volume);
+  }
+}
+
 void StandbyLine::try_next_copy(Nanos delay) {
   lookout_.stop();
   std::ranges::rotate(nodes_, nodes_.begin() + 1);
@@ -157,6 +167,7 @@ void StandbyLine::on_message(const env::Message& message) {
   auto parsed = wire::unpack<proto::ToSource>(message.head);
   if (!parsed) return hang_up({"the standby sent something that cannot be parsed"});
   if (parsed->has_ack() && !has_chosen_) {
+    too_large_.clear();
     // If both were out of reach, it was the link. A change of copy resends a cycle by reference.
     const bool was_link = std::exchange(closes_, 0) >= nodes_.size();
     if (was_link && nodes_.size() > 1 && nodes_.back() == last_chosen_) {
@@ -175,6 +186,7 @@ void StandbyLine::on_message(const env::Message& message) {
   if (!parsed->has_refusal()) return events_.on_message(std::move(*parsed));
   const proto::Refusal& refusal = parsed->refusal();
   events_.on_close(Error{refusal.reason()});
+  if (events_.on_too_large) note_too_large(refusal);
   if (refusal.is_sick() && nodes_.size() > 1 && std::exchange(sick_, node()).empty()) {
     closes_ = 0;
     ranks_[node()] = {kUnusable, {}};

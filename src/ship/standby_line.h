@@ -25,6 +25,7 @@ class StandbyLine {
     Callback<Error> on_close;               // Also after hang_up(). A redial follows.
     Callback<wire::Epoch> on_higher_epoch;  // Or a later owner. May not destroy the line.
     std::function<Lsn()> listed_from;       // If given: a copy that holds less must be compared.
+    Callback<const std::string&> on_too_large;  // If given: no copy can hold this volume.
   };
 
   StandbyLine(env::Env env, Terms terms, Events events);
@@ -55,6 +56,7 @@ class StandbyLine {
   bool is_best_copy(const proto::Ack& first_ack);
   void note_unusable();
   void note_image(const proto::ToSource& message);
+  void note_too_large(const proto::Refusal& refusal);
   void try_next_copy(Nanos delay);
   std::vector<Way> other_ways();
   void take(const Way& way);
@@ -72,6 +74,7 @@ class StandbyLine {
   std::vector<std::uint64_t> members_;
   std::set<std::string> tried_in_vain_;
   bool has_heard_doubt_ = false;
+  std::map<std::string, std::set<std::string>> too_large_;  // By each copy's last answer.
   std::unique_ptr<Detour> detour_;
   env::Dialer dialer_;
   Lookout lookout_;

@@ -315,7 +315,8 @@ void Primary::start_sender() {
   sender_ = std::make_unique<ship::Sender>(
       env_, *outbox_, finder_, site_->pacing(), terms_,
       ship::Sender::Events{[this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
-                           [this] { clearance_->accuse("the standby"); }});
+                           [this] { clearance_->accuse("the standby"); },
+                           std::ref(events_.on_fit)});
   sender_->set_carriers(placement_of(*site_, terms_).neighbours());
   sender_->aim_at(standby_nodes_);
   aim_local_feed();

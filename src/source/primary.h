@@ -34,7 +34,8 @@ class Primary {
     Callback<std::string> on_stranded;  // As in mirror::Homecoming.
     Callback<> on_noted;                // etcd knows this run.
     Callback<mirror::proto::Note> on_short;
-    Callback<> on_claimed;  // As in mirror::Guard.
+    Callback<> on_claimed;                      // As in mirror::Guard.
+    Callback<const std::string&, bool> on_fit;  // As in ship::Sender.
   };
 
   // No job of its parts needs them to live on, so the loop may be an env::LooseWorkers.

@@ -128,7 +128,7 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
   if (!message.has_hello()) return;  // The rest of a stream that was refused.
   if (message.hello().only_asks()) return say_if_current(caller, message.hello());
   const auto replica = admit(caller, message.hello());
-  if (!replica) return refuse(caller, replica.error());
+  if (!replica) return refuse(caller, replica.error(), message.hello().layout());
   hang_up();
   last_refusal_.clear();
   sender_ = caller;
@@ -245,7 +245,7 @@ void Door::say_if_current(wire::CallerId caller, const ship::proto::Hello& hello
 }
 
 // The caller hangs up when it has read this.
-void Door::refuse(wire::CallerId caller, const Error& reason) {
+void Door::refuse(wire::CallerId caller, const Error& reason, const ship::proto::Layout& offered) {
   const bool is_routine = reason.code == EAGAIN || reason.code == EBUSY || is_partner(caller);
   if (!is_routine && std::exchange(last_refusal_, reason.message) != reason.message) {
     env_.log.warn("{}: refused {}: {}", shard_.name, callers_.peer(caller).name, reason.message);
@@ -256,6 +256,12 @@ void Door::refuse(wire::CallerId caller, const Error& reason) {
   message.mutable_refusal()->set_is_sick(reason.code == ship::kSick);
   message.mutable_refusal()->set_may_lack_image(!vouches_for_image());
   *message.mutable_refusal()->mutable_epoch() = events_.epoch();
+  for (const ship::proto::Volume& volume : offered.volumes()) {
+    if (reason.code == EFBIG &&
+        std::ranges::count(shard_.volumes, volume.name(), &config::Volume::name) == 0) {
+      message.mutable_refusal()->add_too_large(volume.name());
+    }
+  }
   callers_.send(caller, wire::pack(message));
 }
 

@@ -21,7 +21,8 @@ class Door {
     std::move_only_function<const wire::Epoch&()> epoch;
     std::move_only_function<Result<Replica*>()> replica;  // Or why there is none.
     Callback<wire::Epoch> on_higher_epoch;
-    // Fails unless the replica stays, and has this layout.
+    // Fails unless the replica stays, and has this layout. With EFBIG, the config lacks volumes of
+    // it only since they are too large for this node.
     std::move_only_function<Status(const ship::proto::Layout&)> take_layout;
     // Fails unless the replica stays, and does as that says.
     std::move_only_function<Status(const ship::proto::Follow&)> follow_owner;
@@ -50,7 +51,7 @@ class Door {
   Result<Replica*> admit(wire::CallerId caller, const ship::proto::Hello& hello);
   bool vouches_for_image() const;
   void say_if_current(wire::CallerId caller, const ship::proto::Hello& hello);
-  void refuse(wire::CallerId caller, const Error& reason);
+  void refuse(wire::CallerId caller, const Error& reason, const ship::proto::Layout& offered = {});
 
   env::Env env_;
   const config::Config& config_;

@@ -4,25 +4,11 @@ import json
 import statistics
 import subprocess
 import sys
-import tempfile
 import time
 from typing import Any
 
-from expected import may_show, promise, shows
+from expected import may_show, promise
 from harness import BIN, Lab, run
-
-
-@shows("K50: a shard does not ship while it has a volume that no standby copy can hold.")
-def test_a_volume_that_no_standby_can_hold_stalls_no_other(lab: Lab) -> None:
-    lab.up(hosts=1, volume_size="32MiB", disks="ext4", disk_size="1GiB", no_start=True)
-    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
-        with lab.config.open("a") as config:
-            config.write('\n[[shards.mbx000.volumes]]\nname = "large"\nsize = "16TiB"\n'
-                         f'paths = {{ east-0 = "{file.name}" }}\n')
-        lab.start("all")
-        lab.wait_for_status("east", serving=True)
-        with promise():
-            lab.wait_until_replicated(timeout=20)
 
 
 @may_show("K58: a write of 32 MiB holds the node's other replies for over 2 ms.")

@@ -105,5 +105,77 @@ TEST_F(Unfit, AStandbyCopyThatCannotHoldItLeavesTheShardToItsPartner) {
   EXPECT_OK(group.open("west", "huge"));
 }
 
+// ship-past-a-volume-that-is-too-large
+class UnfitForTheStandby : public Unfit {
+ protected:
+  void SetUp() override {
+    limit(group.file.nodes_of("west"));
+    add_huge_volume();
+    group.world.network().block("east-1", "ship/s1");
+    for (const auto& [name, node] : group.file.nodes) group.start(name);
+    ASSERT_OK(group.await("east", [&](const auto&) { return !!group.open("east", "huge"); }));
+    client = group.open("east", "huge").value();
+    group.stop("west-0");
+    group.world.network().heal_all();
+    write(0);
+    group.world.run_for(5s);
+    EXPECT_THAT(group.look("east").problems, testing::Not(Contains(HasSubstr("is not copied"))));
+    group.start("west-0");
+    ASSERT_OK(group.await_commit());
+    write(3 * kGiB);
+    expect_unprotected();
+  }
+  void write(std::uint64_t offset) {
+    client->write(offset, block, true, [](const Status& written) { EXPECT_OK(written); });
+    group.world.run_for(1s);
+  }
+  void expect_unprotected() {
+    for (const char* site : {"east", "west"}) {
+      EXPECT_THAT(group.look(site).coverage.unprotected_volumes, testing::ElementsAre("huge"));
+    }
+  }
+  void make_room() {
+    for (const std::string& node : group.file.nodes_of("west")) {
+      group.stop(node);
+      group.world.machine(node).disk().faults() = {};
+      group.start(node);
+    }
+  }
+
+  const Bytes block = Bytes(4096, 'x');
+  std::shared_ptr<nbd::Export> client;
+};
+
+// copy-only-beside-watched-clients
+TEST_F(UnfitForTheStandby, ItsShardShipsAndItFollowsOnceItFits) {
+  make_room();
+  group.world.run_for(10s);
+  expect_unprotected();
+  EXPECT_THAT(group.look("east").problems, Contains(HasSubstr("until its clients reconnect")));
+  client.reset();
+  ASSERT_OK(group.await_protection());
+  ASSERT_OK(group.fail_over());
+  int reads = 0;
+  client = group.open("west", "huge").value();
+  for (const std::uint64_t offset : {0 * kGiB, 3 * kGiB}) {
+    client->read(offset, 4096, [&](const Result<Bytes>& data) { reads += data == block ? 1 : 0; });
+  }
+  group.world.run_for(1s);
+  EXPECT_EQ(reads, 2);
+}
+
+TEST_F(UnfitForTheStandby, NoSwitchoverLosesItAndNoFailoverServesIt) {
+  client.reset();
+  group.stop("east-1");
+  group.start("east-1");
+  ASSERT_OK(group.await_commit());
+  expect_unprotected();
+  EXPECT_FALSE(group.switch_over("west"));
+  ASSERT_OK(group.fail_over());
+  make_room();
+  ASSERT_OK(group.await("west", [&](const auto&) { return !!group.open("west", "s1.log"); }));
+  EXPECT_FALSE(group.open("west", "huge"));
+}
+
 }  // namespace
 }  // namespace tidemark::node

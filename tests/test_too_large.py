@@ -1,0 +1,16 @@
+"""A volume that the standby's file systems cannot hold."""
+
+import tempfile
+
+from harness import Lab
+
+
+def test_a_volume_that_no_standby_can_hold_stalls_no_other(lab: Lab) -> None:
+    lab.up(hosts=1, volume_size="32MiB", disks="ext4", disk_size="1GiB", no_start=True)
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
+        with lab.config.open("a") as config:
+            config.write('\n[[shards.mbx000.volumes]]\nname = "large"\nsize = "16TiB"\n'
+                         f'paths = {{ east-0 = "{file.name}" }}\n')
+        lab.start("all")
+        lab.wait_for_status("east", serving=True)
+        lab.wait_until_replicated(timeout=20)
