@@ -32,10 +32,11 @@ def stood_in_for(lab: Lab) -> list[str]:
 
 
 def needless_stand_ins(lab: Lab) -> list[str]:
-    """A shard whose disk hangs ships by itself, until a standby node whose own disk is slow sends
+    """A shard whose disk hangs ships by itself, until a standby node that is sick itself sends
     it to the other copy."""
     return [shard for shard in stood_in_for(lab) if not re.search(
-        f"{shard}: refused east-.: its disk is slow", lab.log("west-0") + lab.log("west-1"))]
+        f"{shard}: refused east-.: its (disk is slow|processor is starved)",
+        lab.log("west-0") + lab.log("west-1"))]
 
 
 def start_under_load(lab: Lab, mirrors: str = "on", **options):

@@ -17,3 +17,13 @@ At load averages of 130 and more, where one sync could take seconds. Each was tr
 Seed 5 of `test_chaos.py` failed in a whole run: a write took 2 s, where 1 s is allowed. No source node logged anything. In the same seconds the lab's etcd members
 missed heartbeats and took up to 0.7 s for a request, and `test_control_rows_end_in_a_checked_image` ran beside it. That the benchmark caused the stall is inferred, and was not reproduced: six more runs passed.
 `make test` now runs both files apart from the rest, with their limits and seeds as they were.
+
+## Two tests of sick sources (K71, K54)
+
+Each ran six times at a load average of about 200.
+
+| Test | Failed | Cause | Done |
+|---|---|---|---|
+| `test_leader_on_a_slow_network_gives_up_the_lead` | 2 | Shards were left behind, yet the leader never resigned. Of the conditions for that, only one could be false: a leader did not look while it counted as starved, which lasts a minute after any stalls. Followers that are starved too do not take the key. That is the 60 s of K54. | Only present stalls keep it from looking. `BadPaths.ALeaderOnASlowNetworkGivesUp…` shows it. |
+| `test_cuts_commit_past_a_sick_node[hung-leader]` | 2 | A standby node sent the hung shard to its partner, now for a starved processor and not a slow disk. The stand-in was needed. | The test excuses both kinds of refusal, still only of that shard. |
+| The same | 2 | Both standby nodes were starved for over 30 s, and passed the streams back and forth. | Nothing: that is three sick machines. |

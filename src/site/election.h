@@ -34,6 +34,7 @@ class Election {
   void hear_of_successor(const std::string& leader);  // From that node itself.
   bool lacks_etcd() const;                            // For longer than a stall.
   bool is_starved() const { return stalls_.is_starved(env_.clock.steady()); }
+  bool is_stalling() const { return stalls_.is_stalling(); }
   // Takes the key from a leader that still rewrites it, unless this node is unfit to lead.
   void seize();
   // Lets another node take the key, and leads until one does: there may be none.

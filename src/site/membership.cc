@@ -47,7 +47,7 @@ Membership::Membership(env::Env env, std::string node, Members members, wire::Si
                  [this] { keep_up_without_leader(); },
                  [this](bool is_starved) {
                    if (coordinator_) coordinator_->beat(is_starved);
-                   if (events_.on_beat && !is_starved) events_.on_beat();
+                   if (events_.on_beat && !election_.is_stalling()) events_.on_beat();
                  }}),
       hearsay_(std::make_unique<Hearsay>(env, node_, members_.nodes, election_, leader_)) {}
 

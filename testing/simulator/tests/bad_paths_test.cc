@@ -100,6 +100,23 @@ TEST_F(BadPaths, ASourceOfTwoNodesThatLoseEachOther) {
   expect_the_whole_image_to_go_on();
 }
 
+TEST_F(BadPaths, ALeaderOnASlowNetworkGivesUpThoughItsSiteWasJustStarved) {
+  start({});
+  const std::vector<std::string> nodes = cluster->config().nodes_of("east");
+  for (int stall = 0; stall < 6; ++stall) {
+    for (const std::string& node : nodes) cluster->machine(node).pause();
+    cluster->run_for(500ms);
+    for (const std::string& node : nodes) cluster->machine(node).resume();
+    cluster->run_for(20ms);
+  }
+  cluster->run_for(3s);
+  leader = cluster->fresh_status("east").leader;
+  cluster->machine(leader).timing().network = 20ms;
+  for (const std::string& node : nodes) keep_reading(node);
+  cluster->run_for(10s);
+  EXPECT_NE(cluster->world().etcd("east").get("leader").value, leader);
+}
+
 TEST_F(BadPaths, CutsTakeTheShortWayAgainOnceItIsBack) {
   start(kTwoShards);
   cut_off_from_its_peers(follower);
