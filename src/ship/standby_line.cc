@@ -20,6 +20,13 @@ constexpr int kExact = 3;
 constexpr int kSickButInStep = 4;
 constexpr int kInStep = 5;
 
+// It would all be sent again.
+bool lacks_part_of_a_cycle(const proto::Progress& held, const proto::Progress& delivered) {
+  return delivered.has_newest() && delivered.partial().cycle() != 0 &&
+         (!held.has_partial() || held.channel() != delivered.channel() ||
+          held.batches() < delivered.batches());
+}
+
 }  // namespace
 
 StandbyLine::StandbyLine(env::Env env, Terms terms, Events events)
@@ -169,8 +176,13 @@ void StandbyLine::on_message(const env::Message& message) {
   if (parsed->has_ack() && !has_chosen_) {
     too_large_.clear();
     // If both were out of reach, it was the link. A change of copy resends a cycle by reference.
-    const bool was_link = std::exchange(closes_, 0) >= nodes_.size();
-    if (was_link && nodes_.size() > 1 && nodes_.back() == last_chosen_) {
+    // So the last one also gets a second try if only it has part of one.
+    const std::size_t closes = std::exchange(closes_, 0);
+    const bool would_resend =
+        lacks_part_of_a_cycle(parsed->ack().durable(), std::exchange(last_held_, {})) &&
+        rule_holds("return-to-the-copy-with-half-a-cycle");
+    if ((closes >= nodes_.size() || (closes > 0 && would_resend)) && nodes_.size() > 1 &&
+        nodes_.back() == last_chosen_) {
       return try_next_copy(kLookAroundDelay);
     }
     if (!is_best_copy(parsed->ack())) return try_next_copy(kLookAroundDelay);
@@ -182,7 +194,10 @@ void StandbyLine::on_message(const env::Message& message) {
     members_.clear();
   }
   note_image(*parsed);
-  if (parsed->has_ack()) look_out(parsed->ack());
+  if (parsed->has_ack()) {
+    last_held_ = parsed->ack().durable();
+    look_out(parsed->ack());
+  }
   if (!parsed->has_refusal()) return events_.on_message(std::move(*parsed));
   const proto::Refusal& refusal = parsed->refusal();
   events_.on_close(Error{refusal.reason()});

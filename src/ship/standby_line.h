@@ -70,7 +70,8 @@ class StandbyLine {
   int brief_refusals_ = 0;
   std::string sick_;  // The copy that last refused for that reason, until another is chosen.
   std::string last_chosen_;
-  std::size_t closes_ = 0;  // Since a copy last answered.
+  proto::Progress last_held_;  // By that copy, until it has been tried again.
+  std::size_t closes_ = 0;     // Since a copy last answered.
   std::vector<std::uint64_t> members_;
   std::set<std::string> tried_in_vain_;
   bool has_heard_doubt_ = false;

@@ -23,6 +23,32 @@ TEST(DeadLink, GetsNothingMoreOnceReceiptsHaveStopped) {
   EXPECT_OK(cluster.catch_up());
 }
 
+TEST(FlappingLink, AShortFlapCostsNoPartOfACycleThatOnlyOneCopyHas) {
+  constexpr std::uint64_t kBytes = 4 * kMiB;
+  Cluster cluster(
+      1, {.east_nodes = 1, .shards = 1, .data_bytes = kBytes, .save_bytes = 0, .spool_bytes = 0});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.run_for(2s);
+  cluster.network().partition("east", "west");
+  for (std::uint64_t at = 0; at < kBytes; at += 16 * kKiB) {
+    cluster.traffic().client("east", "s0").write({1, at, 16 * kKiB}, false);
+  }
+  ASSERT_OK(await_answers(cluster));
+  cluster.run_for(15s);
+  for (const char* copy : {"west-0", "west-1"}) cluster.network().block(copy, "ship/s0");
+  cluster.network().reset("west-0", "west-1");
+  cluster.network().between_sites().bytes_per_second = 400 * kKiB;
+  cluster.network().heal("east", "west");
+  auto left = [&] { return first_shard_of(cluster, "east-0").backlog_bytes(); };
+  ASSERT_OK(cluster.await("half of it", [&] { return left() < kBytes / 2; }));
+  cluster.network().reset("east", "west");
+  for (int look = 0; look < 30; ++look) {
+    cluster.run_for(100ms);
+    ASSERT_LT(left(), kBytes / 2) << look;
+  }
+}
+
 // Nine flaps are enough if the source always comes back to the same copy.
 TEST(FlappingLink, AResyncEndsThoughEachFlapChangesTheCopy) {
   constexpr std::uint64_t kBytes = 8 * kMiB;
