@@ -219,7 +219,8 @@ void Timeline::decide(Nanos time, std::uint64_t number) {
   raise_number(number);
   for (OpenCut& cut : cuts_) {
     if (cut.id.time == time) cut.number = number;
-    if (number != 0) cut.patient = false;
+    // One from before the patient cut was announced may have passed over this very node.
+    if (number != 0 && time >= grid_.from) cut.patient = false;
   }
   drop_if([&](const OpenCut& cut) {
     return cut.number == 0 && (cut.id.time == time || (number != 0 && cut.id.time < time));

@@ -60,6 +60,13 @@ TEST_F(BadPaths, AHostWhoseNetworkAdds600Milliseconds) {
   expect_the_whole_image_to_go_on();
 }
 
+TEST_F(BadPaths, AnUnmirroredHostWhoseNetworkAdds30MillisecondsMissesNoPatientCut) {
+  start({.mirrors = config::Mirrors::kOff});
+  cluster->machine(follower).timing().network = 30ms;
+  keep_reading(follower);
+  expect_the_whole_image_to_go_on(12s);
+}
+
 TEST_F(BadPaths, AHostThatLosesItsPeersButNotEtcd) {
   start({.east_nodes = 4, .shards = 4});
   cut_off_from_its_peers(follower);
