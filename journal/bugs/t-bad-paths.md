@@ -39,7 +39,8 @@ displaces no stream, and a standby of 0.2.0 answers it. The sign that starts a r
 drains on a wide link start none. The source's `status` names both ends of the route.
 
 **Tests.** `ThinRoute.*`, of which three were known bugs' and one has a link that is slow for everybody, and `ThinRouteOf.IsNamedUntilItIsMended`.
-The one with a trickling backlog runs only with `--gtest_also_run_disabled_tests`: now that cuts commit, its oracle needs longer than CI gives a test.
+The one with a trickling backlog took over half an hour once cuts committed, as the oracle built six images of 32 MiB at each. It now skips the holes of so large a volume until something strikes it.
+So at the first commit after a strike it has no earlier image of that volume, by which to tell that a mark cost a good copy. No test strikes one.
 
 **Cost.** On a link so slow that batches queue for over 100 ms, a race takes about 2 s of the shard's share, or 256 KiB, at most every 8 s and in the end every 64 s.
 Probes are not counted against a bandwidth cap.

@@ -38,9 +38,7 @@ TEST(ThinRoute, AHostWithAThinRouteHoldsNoImageBack) {
   expect_commits_past_a_thin_route({}, "east-1");
 }
 
-// It takes a quarter of an hour, as the oracle reads 192 MiB at each commit. ThinRouteOf has the
-// same fault on small volumes.
-TEST(ThinRoute, DISABLED_AHostWhoseBacklogTricklesOverAThinRouteTakesAnother) {
+TEST(ThinRoute, AHostWhoseBacklogTricklesOverAThinRouteTakesAnother) {
   Cluster cluster(1, with_data_bytes({}, 32 * kMiB));
   fake::LinkConditions& route = cluster.network().own_route("east-1");
   ASSERT_OK(start_and_rest(cluster));
