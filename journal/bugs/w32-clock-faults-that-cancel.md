@@ -26,3 +26,6 @@ inside request to the other's first outside answer, and answers wait meanwhile. 
 stalls included, within 2 ms. The barrier takes two such delays, with 60 messages each. Sending to all would take one, with 3,540; that was not measured.
 
 **Left.** It is an assumption in docs/concepts.md. `tidemark-sim --with=upset-clock-often` shows what breaking it does.
+
+**The method of far nodes** [uses no clock of the member](t-bad-paths.md), and was weighed for all nodes. It holds for 1.4 round trips and needs eight probes in each, which at 0.2 ms is 40,000
+a second from every node. And two faults of the leader's clock could still take it past a cut's time twice.
