@@ -87,6 +87,6 @@ spool, which keeps only every 32nd cut.
 
 **Tests.** `BadPaths.AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut`, and `test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s`, which was a known bug's.
 
-**Cost.** While a host is that far, the newest image stands for 1.5 s longer at each patient cut.
+**Cost.** While a host is over 20 ms away, the newest image stands for 1.5 s longer at each patient cut. The first version did that from 2 ms on, which `TwoImages.AHostOnASlowNetwork…` refused.
 
 **Left.** A far host that also ships over 2 s late joins only when the standby happens to wait for it.

@@ -238,7 +238,7 @@ bool Leader::lacks_a_running_node(Nanos cut_time, Nanos now) const {
 bool Leader::has_a_distant_laggard(Nanos now) const {
   return std::ranges::any_of(sessions_, [&](const auto& entry) {
     const Session& session = entry.second;
-    return session.bound_width > options_.hold_limit && !session.shards.empty() &&
+    return session.bound_width > kPatientHold && !session.shards.empty() &&
            is_laggard(session.shards[0], now) && rule_holds("give-a-laggard-time-to-ship");
   });
 }
