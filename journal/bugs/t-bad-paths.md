@@ -73,7 +73,9 @@ split it. `tcp_mtu_probing` is a setting of the whole machine.
 
 **Cost.** One `getsockopt` for each connection at each check for silence, and at each keep-alive. On such a path, a system call for each KiB, and a new stall of some seconds every 30 min.
 
-**Left.** etcd's client still sends large packets, so such a host may stay unmirrored.
+**A regression, found by a tester.** At first any two peers limited all. So a fault of the link slowed mirrored writes of 256 KiB from 3 ms to as much as 14. Each site is now judged alone.
+
+**Left.** Such a host may stay unmirrored: etcd's client still sends large packets, and a mirror's channel may be given up before it shows the fault. Neither `status` nor, usually, the log names it.
 
 ## A busy host that has lost its peers missed its patient cuts (N118)
 

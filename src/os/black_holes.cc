@@ -1,7 +1,6 @@
 #include "os/black_holes.h"
 
 #include <algorithm>
-#include <ranges>
 #include <utility>
 
 namespace tidemark::os {
@@ -27,15 +26,19 @@ bool BlackHoleWatch::is_convinced(const TcpFlow& flow) const {
   return vain_tries_ >= 2 && flow.acknowledged_bytes == stuck_at_bytes_;
 }
 
-std::size_t BlackHoles::note(const std::string& peer, Nanos now) {
-  if (now >= std::exchange(until_, now + kMemory)) limits_.clear();
-  const std::size_t limit = limits_.contains(peer) ? kSmallestBytes : kSmallBytes;
-  return limits_[peer] = limit;
+std::size_t BlackHoles::note(const Peer& peer, std::size_t tried, Nanos now) {
+  Site& site = sites_[peer.site];
+  if (now >= site.until) site = {};
+  site.peers.insert(peer.name);
+  site.until = now + kMemory;
+  return site.limit = std::min(site.limit, tried == kNoLimit ? kSmallBytes : kSmallestBytes);
 }
 
-std::size_t BlackHoles::packet_bytes(const std::string& peer, Nanos now) const {
-  if (now >= until_ || (limits_.size() < 2 && !limits_.contains(peer))) return kNoLimit;
-  return std::ranges::min(std::views::values(limits_));
+std::size_t BlackHoles::packet_bytes(const Peer& peer, Nanos now) const {
+  const auto found = sites_.find(peer.site);
+  if (found == sites_.end()) return kNoLimit;
+  const auto& [peers, limit, until] = found->second;
+  return now < until && (peers.size() > 1 || peers.contains(peer.name)) ? limit : kNoLimit;
 }
 
 }  // namespace tidemark::os

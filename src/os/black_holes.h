@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 
 #include "os/tcp_flow.h"
@@ -26,15 +27,25 @@ class BlackHoles {
  public:
   static constexpr std::size_t kNoLimit = SIZE_MAX;
 
-  // Gives the new limit. After two peers the fault is taken for this machine's, and it is for all.
-  std::size_t note(const std::string& peer, Nanos now);
-  // The most data in one packet. The name is empty for a peer that has none yet.
-  std::size_t packet_bytes(const std::string& peer, Nanos now) const;
-  bool empty() const { return limits_.empty(); }
+  struct Peer {
+    std::string site;
+    std::string name;
+  };
+
+  // A connection that began with the limit `tried` has ended. Gives the new one. After two peers of
+  // a site it is for all of that site, but never for the other.
+  std::size_t note(const Peer& peer, std::size_t tried, Nanos now);
+  // The most data in one packet.
+  std::size_t packet_bytes(const Peer& peer, Nanos now) const;
+  bool empty() const { return sites_.empty(); }
 
  private:
-  std::map<std::string, std::size_t> limits_;
-  Nanos until_{};
+  struct Site {
+    std::set<std::string> peers;
+    std::size_t limit = kNoLimit;
+    Nanos until{};
+  };
+  std::map<std::string, Site> sites_;
 };
 
 }  // namespace tidemark::os

@@ -236,10 +236,23 @@ void Connection::refuse(const std::string& reason) {
   std::ignore = tls_->push();
 }
 
+BlackHoles::Peer Connection::far_end() const {
+  const std::string name = dialled_.value_or(peer_.name);
+  const auto node = transport_.config->nodes.find(name);
+  return {node == transport_.config->nodes.end() ? "" : node->second.site, name};
+}
+
+std::size_t Connection::limit_later_packets() {
+  return transport_.black_holes.note(far_end(), loosest_limit_, transport_.clock.steady());
+}
+
 void Connection::limit_packets() {
-  if (transport_.black_holes.empty()) return;
-  tls_->set_packet_bytes(transport_.black_holes.packet_bytes(dialled_.value_or(peer_.name),
-                                                             transport_.clock.steady()));
+  const BlackHoles& holes = transport_.black_holes;
+  const std::size_t limit = holes.empty()
+                                ? BlackHoles::kNoLimit
+                                : holes.packet_bytes(far_end(), transport_.clock.steady());
+  tls_->set_packet_bytes(limit);
+  if (writing_ != Writing::kNotYet) loosest_limit_ = std::max(loosest_limit_, limit);
 }
 
 void Connection::write() {

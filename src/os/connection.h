@@ -31,6 +31,7 @@ struct Transport {
   env::Crew handshakes;  // One takes a millisecond, and callers come in crowds.
   Nanos greeting_limit;  // From the start of a connection to the peer's first frame.
   Introducer* introducer = nullptr;
+  const config::Config* config = nullptr;
   Beats beats;
   BlackHoles black_holes;
 };
@@ -65,6 +66,7 @@ class Connection {
   TcpFlow flow() const { return tls_ ? flow_of(socket_->descriptor()) : TcpFlow{}; }
   void watch_the_path() { path_.note(flow()); }  // Call it when the peer was just heard.
   bool loses_large_packets() const { return path_.is_convinced(flow()); }
+  std::size_t limit_later_packets();  // Gives the limit.
   const env::Peer& peer() const { return peer_; }
 
   void enqueue(Frame frame);
@@ -112,6 +114,7 @@ class Connection {
   void read_slice();
   void read_in_job();
 
+  BlackHoles::Peer far_end() const;
   void limit_packets();
   void write();
   void note_push(const Result<bool>& is_unblocked);
@@ -132,6 +135,7 @@ class Connection {
   std::unique_ptr<env::Timer> greeting_timer_;
   std::optional<Congestion> bulk_;
   BlackHoleWatch path_;
+  std::size_t loosest_limit_ = 0;  // On the packets of its frames.
 
   bool is_read_due_ = false;  // Once the loan ends.
   bool is_flooded_ = false;   // A slice was not enough, and the socket has not run dry since.

@@ -51,7 +51,8 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
                    {reactor, "handshakes", env::Priority::kBackground,
                     config.nodes.contains(name) ? 1 : kHandshakeThreadsOfACommand},
                    limits.greeting,
-                   introducer},
+                   introducer,
+                   &config},
         lobby_(reactor, clock, limits) {}
 
   Status open_port(const config::Address& address) {

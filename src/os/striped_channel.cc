@@ -268,10 +268,11 @@ void StripedChannel::close_soon(Error error) {
 }
 
 void StripedChannel::close(Error error) {
-  if (std::ranges::any_of(stripes_, &Connection::loses_large_packets, &Stripe::connection)) {
-    error.message +=
-        fmt::format("; the path loses large packets, so the next carry {} bytes",
-                    transport_.black_holes.note(peer_.name, transport_.clock.steady()));
+  const auto stuck =
+      std::ranges::find_if(stripes_, &Connection::loses_large_packets, &Stripe::connection);
+  if (stuck != stripes_.end()) {
+    error.message += fmt::format("; the path loses large packets, so the next carry {} bytes",
+                                 stuck->connection->limit_later_packets());
   }
   drop_everything();
   error.message =

@@ -24,16 +24,19 @@ TEST(BlackHoleWatch, NeedsThePeerToBeHeardAfterTwoVainTries) {
   EXPECT_FALSE(watch.is_convinced({.acknowledged_bytes = 4100}));
 }
 
-TEST(BlackHoles, LimitOnePeerAndThenAllForAWhile) {
+TEST(BlackHoles, LimitOnePeerAndThenItsSiteForAWhile) {
+  constexpr std::size_t kNone = BlackHoles::kNoLimit;
   BlackHoles holes;
-  holes.note("a", 1s);
-  EXPECT_EQ(holes.packet_bytes("a", 2s), 1024);
-  EXPECT_EQ(holes.packet_bytes("c", 2s), BlackHoles::kNoLimit);
-  holes.note("b", 3s);
-  EXPECT_EQ(holes.packet_bytes("c", 4s), 1024);
-  holes.note("b", 5s);
-  EXPECT_EQ(holes.packet_bytes("b", 6s), 512);
-  EXPECT_EQ(holes.packet_bytes("b", 1h), BlackHoles::kNoLimit);
+  holes.note({"west", "a"}, kNone, 1s);
+  holes.note({"west", "a"}, kNone, 1s);
+  EXPECT_EQ(holes.packet_bytes({"west", "a"}, 2s), 1024);
+  EXPECT_EQ(holes.packet_bytes({"west", "c"}, 2s), kNone);
+  holes.note({"west", "b"}, kNone, 3s);
+  EXPECT_EQ(holes.packet_bytes({"west", "c"}, 4s), 1024);
+  EXPECT_EQ(holes.packet_bytes({"east", "d"}, 4s), kNone);
+  holes.note({"west", "b"}, 1024, 5s);
+  EXPECT_EQ(holes.packet_bytes({"west", "b"}, 6s), 512);
+  EXPECT_EQ(holes.packet_bytes({"west", "b"}, 1h), kNone);
 }
 
 }  // namespace
