@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "group/withheld.h"
 #include "wire/members.h"
 
 namespace tidemark::admin {
@@ -12,7 +13,7 @@ std::set<std::string> shards_added_since(const config::Config& config, const std
   std::set<std::string> added;
   for (const auto& [name, shard] : config.shards) {
     // An epoch of 0.1.0 names few owners, but it withheld each shard that its cut lacked.
-    auto is_withheld = [&](const auto& volume) { return wire::withholds(epoch, volume.name); };
+    auto is_withheld = [&](const auto& volume) { return group::was_withheld(epoch, volume); };
     if (epoch.owners().contains(name) || wire::began_with(epoch, name) ||
         std::ranges::any_of(shard.volumes, is_withheld)) {
       continue;

@@ -7,6 +7,7 @@
 #include "admin/added_since.h"
 #include "config/quantity.h"
 #include "group/placement.h"
+#include "group/withheld.h"
 #include "rejoin/salvage_reader.h"
 #include "restore/pull.h"
 #include "wire/members.h"
@@ -323,12 +324,14 @@ Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& con
   const Account whole = account_of(config, old_site, deposed, ShardStatus::FENCED);
   const Account withheld = account_of(config, source, promoted, ShardStatus::SERVING);
   std::map<std::string, std::vector<std::string>> volumes_of;  // By database.
+  std::set<std::string> named;                                 // By the epoch, as withheld.
   const std::set<std::string> added = admin::shards_added_since(config, old_site, deposed);
   for (const auto& [name, shard] : config.shards) {
     for (const config::Volume& volume : shard.volumes) {
       // The old source has no write to it, so its database is whole without it.
       if (added.contains(name) || whole.never_served.contains(volume.name)) continue;
       volumes_of[volume.database].push_back(volume.name);
+      if (group::was_withheld(epoch, volume)) named.insert(volume.name);
     }
   }
   for (const std::string& database : given_up) volumes_of.erase(database);
@@ -338,14 +341,14 @@ Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& con
     };
     auto may_be_withheld = [&](const std::string& volume) {
       return withheld.returnable.contains(volume) ||
-             (wire::withholds(epoch, volume) &&
+             (named.contains(volume) &&
               (withheld.undecided.contains(volume) || withheld.closed.contains(volume) ||
                withheld.pending.contains(volume)));
     };
     if (std::ranges::none_of(volumes, may_be_withheld)) continue;
     // That gave the carry-back up, also for a volume that the promoted site did not have yet.
     auto is_attached = [&](const std::string& volume) {
-      return wire::withholds(epoch, volume) && withheld.open.contains(volume);
+      return named.contains(volume) && withheld.open.contains(volume);
     };
     if (std::ranges::any_of(volumes, is_attached) && count_in(withheld.held) == 0) continue;
     for (const std::string& volume : volumes) {
@@ -428,7 +431,7 @@ std::vector<std::string> databases_waiting_for(const config::Config& config,
   for (const auto& [name, shard] : config.shards) {
     if (!nodes.contains(group::Placement(config, epoch, shard).owner())) continue;
     for (const config::Volume& volume : shard.volumes) {
-      if (!wire::began_with(epoch, name) || wire::withholds(epoch, volume.name)) {
+      if (!wire::began_with(epoch, name) || group::was_withheld(epoch, volume)) {
         volumes.insert(volume.name);
       }
     }

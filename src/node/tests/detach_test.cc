@@ -141,6 +141,24 @@ TEST_P(Detach, WhatIsWithheldStaysSoThroughAFailback) {
   EXPECT_OK(group->open("east", "s1.log@stale"));
 }
 
+TEST_P(Detach, ANewVolumeIsNotWithheldForItsNamesake) {
+  ASSERT_NO_FATAL_FAILURE(lose_a_host(false));
+  ASSERT_OK(detach(true));
+  ASSERT_OK(group->await_commit());
+  ASSERT_OK(group->fail_over());
+  admin::Desk desk = group->desk();
+  ASSERT_OK(admin::attach(desk, "west", {}, true));
+  ASSERT_OK(group->rejoin_east());
+  ASSERT_OK(group->await_protection("east"));
+  auto& volumes = group->file.shards.at("s1").volumes;
+  const config::Volume last = volumes.back();
+  volumes.pop_back();
+  ASSERT_OK(group->reload({.may_remove = true}));
+  volumes.push_back(last);
+  ASSERT_OK(group->reload());
+  EXPECT_OK(group->open("west", last.name));
+}
+
 TEST_P(Detach, AHostThatReturnsJoinsAgain) {
   ASSERT_NO_FATAL_FAILURE(lose_a_host(true));
   ASSERT_OK(detach(true));
