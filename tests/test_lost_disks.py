@@ -1,9 +1,12 @@
 """A disk that was judged old or empty serves in no later role."""
 
+import tomllib
+
 import nbd
 import pytest
 
-from harness import Lab
+from harness import Lab, wait_until
+from steps import MAIL, comes_true, edit, small_lab
 from test_disks import wait_for_problem
 from test_snapshots import LATER, NEW, read
 
@@ -100,3 +103,29 @@ def test_a_promotion_without_a_node_restores_its_detached_shards(lab):
     lab.tidemark("detach", "mbx000", site="west", yes=True)
     lab.promote(without_node="west-0", without_standby=True)
     assert read(lab, "west") == NEW
+
+
+def test_a_note_beside_the_socket_tells_an_old_disk_that_nobody_else_can(lab: Lab) -> None:
+    small_lab(lab, hosts=1, no_start=True)
+    socket = tomllib.loads(lab.config.read_text())["nodes"]["east-0"]["nbd_socket"]
+    edit(lab, socket, str(lab.dir / "nbd"))
+    lab.start("all")
+    lab.wait_until_replicated()
+    volume = lab.connect("east", "db000.data")
+    lab.isolate_source()
+    lab.stop("east-etcd")
+    lab.snapshot("east-0")
+    note = lab.dir / "nbd.mbx000.reached"
+    before = note.read_bytes()
+    volume.pwrite(MAIL, 0)
+    wait_until(lambda: note.read_bytes() != before, "the note")
+    lab.roll_back("east-0")
+    lab.link("up")
+    lab.start("east")
+    wait_until(lambda: "its disk is old" in str(lab.status("east")["problems"]), "the doubt")
+    assert not comes_true(lambda: lab.status("east")["serving"], 3)
+    (lab.dir / "data/east-0/shards/mbx000/trust-this-disk").touch()
+    lab.wait_for_status("east", serving=True)
+    lab.kill("east-0")
+    lab.start("east-0")
+    lab.wait_for_status("east", serving=True)

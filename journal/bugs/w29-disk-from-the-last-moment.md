@@ -22,3 +22,20 @@ peer had just been down.
 byte, one that lost power before those writes, and everything else in the group is as it would be then. That disk must serve, so
 this one does. The two differ only if an answer waits until another machine has saved something, and P4 forbids a write to depend on
 another host or the link. It is an assumption of P1 in docs/guarantees.md.
+
+## After an outage (K10)
+
+**Found by** the tester of known bugs. A lone host answered writes for 20 s while etcd and the link were down, and was reset to a snapshot. It served without them all.
+So the gap is not a moment, but all the time since the host last reached another machine.
+
+**Narrowed.** If the node's socket is outside its data folder, each shard notes its position beside it every second (`mirror/host_note.h`). A disk that is behind that note waits
+for the right disk or `trust-this-disk`. That catches a reset of the data disk alone. The socket's folder is the only other one that a node is known to be allowed to write.
+
+**Not chosen.** Asking for the operator's word after every crash of an unmirrored host: each power cut would then keep its mail down. A virtual machine's generation id:
+Linux tells programs only that it has changed, and only while they run.
+
+**Left.** The default socket, which is in the data folder. A reset of the whole machine. The last second.
+
+**Cost.** With such a socket, a small synced write each second for each shard that takes writes.
+
+**Test.** `test_a_note_beside_the_socket_tells_an_old_disk_that_nobody_else_can`.

@@ -37,6 +37,10 @@ Clearance::Clearance(env::Env env, store::Store& store, Options options, Site si
                   false)),
       gap_timer_(env.loop.timer([this] { tell(gap_); })),
       timer_(env.loop.timer([this] { step(); })) {
+  if (!options_.host_note_path.empty()) {
+    host_note_.emplace(env, store, options_.host_note_path, options_.terms.epoch,
+                       options_.terms.shard);
+  }
   etcd_.set_interval(site_.note_interval);
   timer_->set(kTick);
 }
@@ -138,7 +142,8 @@ void Clearance::step() {
       owed ? events_.on_short(*owed) : events_.on_lost(who);
     });
   }
-  if (stage_ == Stage::kHearing && now.verdict == Verdict::kServe) come_home(now.is_new);
+  if (stage_ == Stage::kHearing && now.verdict == Verdict::kServe && does_its_host_agree())
+    come_home(now.is_new);
   if (stage_ == Stage::kNew) introduce_itself();
   if (!etcd_.knows_this_run()) return;
   if (!noted_at_) {
@@ -174,6 +179,13 @@ void Clearance::take_operators_word() {
     took_operators_word_ |= has_taken && stage_ == Stage::kHearing;
     if (has_taken || stage_ == Stage::kNoting) step();
   });
+}
+
+// The disk is not given up as lost, since nothing else may have as much as it has.
+bool Clearance::does_its_host_agree() {
+  if (!host_note_) return true;
+  if (host_note_->objects() && !took_operators_word_) take_operators_word();
+  return host_note_->is_read() && (!host_note_->objects() || took_operators_word_);
 }
 
 void Clearance::come_home(bool is_new) {
@@ -250,6 +262,7 @@ void Clearance::on_store_progress() {
 void Clearance::tell(Nanos gap) {
   if (std::exchange(gap_, gap) > gap) gap_timer_->cancel();
   const Lsn reached = events_.reached();
+  if (host_note_) host_note_->tell(reached);
   if (told_ == reached || gap_timer_->is_set() || site_.nodes.size() == 1) return;
   told_ = reached;
   if (gap > 0ns) gap_timer_->set(gap);
@@ -274,6 +287,12 @@ bool Clearance::has_started_unheard() const {
 
 admin::Problem Clearance::problem() const {
   using enum admin::Code;
+  if (stage_ == Stage::kHearing && host_note_ && host_note_->objects() && !took_operators_word_) {
+    return {kDiskUnconfirmed,
+            fmt::format("its disk is old: {} knows of writes that it lacks. Put the right disk "
+                        "back. To serve this one without them, make the file {}/{} on its node",
+                        host_note_->path(), options_.folder, kOperatorsWord)};
+  }
   const std::string& etcd_problem =
       stage_ == Stage::kHome && homecoming_ ? homecoming_->etcd_problem() : etcd_.problem();
   if (!etcd_problem.empty()) {

@@ -15,6 +15,7 @@
 #include "mirror/accession.h"
 #include "mirror/etcd_note.h"
 #include "mirror/homecoming.h"
+#include "mirror/host_note.h"
 
 namespace tidemark::source {
 
@@ -36,6 +37,7 @@ class Clearance {
     std::function<bool()> is_title_confirmed;  // By the operator; see mirror/title.h.
     mirror::EtcdNote::Writer writer;
     std::function<bool()> awaits_rejoin;
+    std::string host_note_path;
   };
   struct Site {
     std::vector<std::string> peers;
@@ -93,6 +95,7 @@ class Clearance {
   bool are_peers_told() const;
   void serve();
   void take_operators_word();
+  bool does_its_host_agree();
   mirror::proto::Note note_of(Lsn lsn) const;
 
   env::Env env_;
@@ -112,6 +115,7 @@ class Clearance {
   std::optional<std::string> accuser_;
   std::optional<Nanos> noted_at_;
   mirror::EtcdNote etcd_;
+  std::optional<mirror::HostNote> host_note_;
   mirror::Witnesses peers_;
   mirror::Witnesses copies_;
   std::optional<wire::Register<mirror::Custody>> key_;

@@ -133,7 +133,8 @@ void Primary::seek_clearance(const Options& options) {
                          [this] { return site_->confirmation().may_serve(); },
                          [this] { return site_->station().has_operators_word(); },
                          {site_->node().name, site_->host()},
-                         [this] { return site_->interim().awaits_rejoin(); }},
+                         [this] { return site_->interim().awaits_rejoin(); },
+                         mirror::host_note_path(site_->node(), terms_.shard)},
       clearance_site(),
       Clearance::Events{
           [this] { on_home(); }, [this] { return reached(); }, [this] { serve(); },
