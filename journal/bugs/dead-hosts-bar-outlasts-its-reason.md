@@ -17,3 +17,6 @@ At a start, the node that gives the word tells of an heir. So the bar stays with
 **Cost.** 12 bytes in the key for each volume. Before a rejoin, an owner that hung for 3 s and then finds its second copy dead waits for `confirm`.
 
 **Tests.** `DeadHost.*`, `DeadBeforeTheRejoin.*`.
+
+**A second look at `start_unconfirmed`.** An owner that restarts alone cannot tell "no rejoin yet" from "rejoined, handed over, and etcd has gone back". If the leader lifted the bar,
+that owner would either serve old data or wait for `confirm`, which the setting exists to avoid. Neither is better than a `restore`, so nothing was changed.

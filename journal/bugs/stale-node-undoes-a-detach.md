@@ -15,3 +15,7 @@ one that is no member there. Only the source's leader counts, and only while it 
 **Left.** A shard that was detached while it still served is a member at the source, so it must be detached again. `status` shows it as left behind.
 
 **Test.** `Detach.OutlastsAnEtcdThatAStaleNodeRefills`, which also holds that no other shard is detached.
+
+**A second look at what is left.** The source's shards hear the standby's members, but the stale node's first answer replaces that. The source's record could keep the detach, and would need
+its cut too, or a later refill would detach a shard that had returned. That takes a new order, which a node of 0.2.0 must not read as a dismissal. It was not built.
+`TheDetachOfAShardThatServesOutlastsAnEmptyEtcd` shows the bug.
