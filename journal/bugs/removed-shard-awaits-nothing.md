@@ -26,6 +26,9 @@ its files lag. `reload` refuses to remove such a shard, unless it gets `--withou
 
 **Cost.** A stop takes up to 5 s longer. A shard that falls idle writes its note once more. Removing a host that died under load needs the new option.
 
+**What the first form got wrong.** Its tester cut the power after a stop, and the file lacked the write: it had been applied, but not synced. The note now goes by the checkpoint,
+and a stop waits for one. Before a rejoin a stop applies nothing, so the refusal says there to rejoin first.
+
 **What the note cannot tell.** A node of 0.2.0 does not set it. Nor does a shard that crashes within one interval of notes (0.1 s, or 15 ms for each shard of the group)
 after its first write in a while, or while etcd is down.
 

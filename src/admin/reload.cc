@@ -363,11 +363,13 @@ class Reload {
     for (const auto& [shard, node] : *lagging) {
       if (!idle.contains(shard)) continue;
       if (!options_.leaves_stale_files) {
+        const bool must_rejoin = wire::feeds_second_copies(before_.at(source_).highest, source_);
         return fail(
             "the last writes of shard {} are only in its journal on {}, and would never reach its "
-            "files. Start that node, and stop it again once the shard serves. To give them up, add "
-            "--without-last-writes",
-            shard, node);
+            "files. Start that node, and {}. To give them up, add --without-last-writes",
+            shard, node,
+            must_rejoin ? "remove the shard once the other site has rejoined"
+                        : "stop it again once the shard serves");
       }
       removals_.insert(
           fmt::format("leave the files of shard {} on {} without its last writes", shard, node));

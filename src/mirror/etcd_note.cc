@@ -91,7 +91,7 @@ proto::StoredNote EtcdNote::note_now() const {
 
 bool EtcdNote::do_files_lag() const {
   if (began_blank_ && reached_() == run_begin_) return false;
-  return store_.applied() < reached_() || store_.staged_bytes() != 0;
+  return store_.tail() < reached_() || store_.staged_bytes() != 0;
 }
 
 bool EtcdNote::hurry() {

@@ -365,8 +365,9 @@ void Primary::update_files(Nanos until, Callback<> done) {
     const bool may_apply = clearance_ && is_present() && store_.space_wanted() == 0 &&
                            !site_->interim().feeds_second_copies() && env_.clock.steady() < until;
     if (may_apply) outbox_->apply_up_to(outbox_->settled());
-    const bool is_applied = store_.applied() == store_.head() && store_.staged_bytes() == 0;
-    if (may_apply && (!is_applied || clearance_->hurry_note())) return stop_timer_->set(kStopTick);
+    if (may_apply && outbox_->limit() == store_.head()) store_.come_to_rest();
+    if (may_apply && (!store_.is_at_rest() || clearance_->hurry_note()))
+      return stop_timer_->set(kStopTick);
     env_.loop.post(std::move(done));
   });
   stop_timer_->set(0ns);

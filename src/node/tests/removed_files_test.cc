@@ -26,6 +26,9 @@ class RemovedFiles : public CopiesRig {
 
 TEST_F(RemovedFiles, AreBroughtUpToDateByAStop) {
   group.stop("east-0");
+  Bytes synced = blank;
+  group.machine("east-0").disk().peek("/data/shards/other/volumes/box")->read_synced(0, synced);
+  EXPECT_TRUE(synced == mail);
   ASSERT_OK(group.reload({.may_remove = true}));
   EXPECT_TRUE(has_the_write());
 }
