@@ -17,6 +17,7 @@ Such a copy now asks the source to compare anew, which stores that before it ans
 
 That left three ways to serve the copy uncompared, found by reading. A switchover now waits 20 s for the comparison, and then refuses. A promotion prefers
 the standby's other copy, if that holds the cut. A local copy that could not tell its owner is unfit to inherit: the owner must return, or be restored.
-A standby copy never hears that the comparison has ended, so it stays the second choice until it has served.
+At first a standby copy stayed the second choice for good, and the tester of this fix saw a failover part a database by that.
+The copy now asks the source every 3 s, and forgets the trust once that has compared it.
 
 **Tests.** `test_trusted_volumes.py`, `TrustedCopy.*`.

@@ -374,7 +374,8 @@ void note_parted_databases(const config::Config& config, SiteStatus& status) {
   if (parted.empty()) return;
   status.problems.push_back(
       {kNotServed, name_a_few(parted) + ": its shards are now on different hosts, so none starts "
-                                        "it: bring them together with `tidemark move`"});
+                                        "it: bring them together with `tidemark move` after the "
+                                        "rejoin. Until then, start its engine by hand over TCP"});
 }
 
 bool keeps_cuts_going(const Copy& copy) {

@@ -59,7 +59,7 @@ void FirstComparison::load() {
                    [this](proto::Compared compared) {
                      --loads_;
                      compared_ = std::move(compared);
-                     if (compared_.is_done()) return;
+                     if (compared_.is_done() && !follows_a_trust()) return;
                      try_later();
                      tell_the_source();
                    });
@@ -94,6 +94,32 @@ void FirstComparison::tell_the_source() {
       });
 }
 
+void FirstComparison::ask_if_compared() {
+  survey_.reset();
+  auto is_due = [this] {
+    return compared_.source_knows() && loads_ == 0 && copy_.standing().received != nullptr;
+  };
+  if (!is_due()) return;
+  auto has_compared = [this](const admin::proto::ShardStatus& shard) {
+    return shard.name() == copy_.shard && shard.phase() == admin::proto::ShardStatus::SERVING &&
+           shard.has_blocks() && !shard.blocks().awaits_comparison();
+  };
+  std::vector<std::string> others;
+  for (const auto& [site, unused] : copy_.config.sites) {
+    std::ranges::remove_copy(copy_.config.copies_of(copy_.config.shards.at(copy_.shard), site),
+                             std::back_inserter(others), copy_.node);
+  }
+  survey_.emplace(copy_.env, others, wire::SiteRecord{});
+  survey_->ask({}, kRetryDelay / 3, [=, this](const admin::Answers& answers) {
+    for (const auto& [node, answer] : answers.nodes) {
+      if (!is_due() || std::ranges::none_of(answer.shards(), has_compared)) continue;
+      compared_.clear_follows_a_trust();
+      compared_.clear_source_knows();
+      save_soon();
+    }
+  });
+}
+
 // If this fails, the next start repeats the step.
 void FirstComparison::save_soon() {
   worker_->run([&disk = copy_.env.disk, folder = copy_.folder,
@@ -109,11 +135,6 @@ std::string FirstComparison::doubt_of_local_copy() const {
   if (!compared_.follows_a_trust()) return "";
   if (!compared_.unsettled().empty()) return "its copies are disputed";
   return compared_.is_done() ? "" : "a volume that was trusted is being compared with its copies";
-}
-
-bool FirstComparison::is_awaited() const {
-  const bool receives = copy_.standing().received != nullptr;
-  return loads_ > 0 || (receives ? owes_word_to_source() : follows_a_trust());
 }
 
 void FirstComparison::count_disputed() {
@@ -148,6 +169,8 @@ void FirstComparison::begin_step() {
   step_lifetime_.renew();
   const Standing standing = copy_.standing();
   tell_the_source();
+  ask_if_compared();
+  if (compared_.is_done()) return follows_a_trust() ? try_later() : save_soon();
   if (standing.serving == nullptr || loads_ > 0 || !copy_.config.replicate ||
       compared_.awaits_settlement() || disputed_files_ >= kMostDisputedFiles ||
       compared_.unsettled_size() >= kMostUnsettled) {

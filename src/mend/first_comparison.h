@@ -5,6 +5,7 @@
 // file on trust has the source do that. Loop thread only.
 #pragma once
 
+#include "admin/survey.h"
 #include "history/disputed.h"
 #include "history/dissent.h"
 #include "mend/settlement.h"
@@ -20,8 +21,7 @@ class FirstComparison {
   std::string doubt_of_local_copy() const;
   bool follows_a_trust() const { return !doubt_of_local_copy().empty(); }
   bool owes_word_to_source() const { return follows_a_trust() && !compared_.source_knows(); }
-  // Once the source has that word, it speaks for all copies.
-  bool is_awaited() const;
+  bool is_awaited() const { return loads_ > 0 || follows_a_trust(); }
   void begin_anew(
       Callback<Status> done);  // As after a trust here. `done` runs once that is durable.
 
@@ -38,6 +38,7 @@ class FirstComparison {
 
   void load();
   void tell_the_source();
+  void ask_if_compared();
   void save_soon();
   void count_disputed();
   void settle();
@@ -54,6 +55,7 @@ class FirstComparison {
   proto::Compared compared_;
   int loads_ = 0;  // That are under way, and will replace `compared_`.
   std::optional<Canvass> telling_;
+  std::optional<admin::Survey> survey_;  // Until the source has compared what it was told of.
   Step step_;
   compare::VolumeSizes walked_;  // One volume.
   std::optional<history::Dissent> dissent_;

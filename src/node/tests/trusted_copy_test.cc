@@ -32,6 +32,7 @@ TEST_F(TrustedCopy, HoldsUpASwitchoverUntilItsDisputeIsSettled) {
   ASSERT_OK(group.machine("east-0").disk().remove("/data/shards/s0/disputed"));
   ASSERT_OK(group.switch_over("west"));
   EXPECT_TRUE(read("west", "box") == mail);
+  EXPECT_EQ(group.look("west").node_of_shard.at("s0"), "west-0");
   run_for(5s);
   EXPECT_OK(group.switch_over("east"));
 }
