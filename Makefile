@@ -3,6 +3,7 @@
 # make package   build/tidemark_VERSION_ARCH.deb
 # make test      test-unit (the simulator too), then test-system (PYTEST_ARGS picks among those)
 # make test-races  the unit tests that start threads, under ThreadSanitizer
+# make test-memory  the unit tests and some seeds, under AddressSanitizer and UndefinedBehaviorSanitizer
 # make test-known-bugs  a test of each open bug, expected to fail (PYTEST_ARGS picks among them)
 # make lint      formatting and static checks
 # make sanitize  the tests, under sanitize-address (with undefined behaviour) and sanitize-thread
@@ -20,7 +21,8 @@ AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env=ASAN_OPTIONS,UBS
 COMPILE = cmake --build $(BUILD) --parallel $(CORES)
 
 .PHONY: programs everything configured released demo package test test-unit test-system \
-        test-races test-known-bugs lint sanitize sanitize-address sanitize-thread fuzz clean
+        test-races test-memory test-known-bugs lint sanitize sanitize-address sanitize-thread \
+        fuzz clean
 .NOTPARALLEL:
 
 programs: configured
@@ -69,17 +71,34 @@ else
 	$(PYTEST) tests/test_bench.py
 endif
 
-# The other folders' tests run their code on one thread, in the fake environment.
-THREADED = os etcd nbd
-test-races: override BUILD = build-sanitize-thread
-test-races:
+# $(call sanitized,SANITIZERS,FOLDERS,OTHER TARGETS) builds and runs those folders' tests.
+SANITIZED = tools/fail-on-sanitizer-reports $(BUILD)/reports
+define sanitized
 	@tools/install-packages lab test
-	$(MAKE) configured BUILD=$(BUILD) CMAKE_ARGS=-DTIDEMARK_SANITIZE=thread
-	$(COMPILE) --target $(THREADED:%=%_tests)
-	for folder in $(THREADED); do \
-	  tools/fail-on-sanitizer-reports $(BUILD)/reports ctest --test-dir $(BUILD)/src/$$folder \
+	$(MAKE) configured BUILD=$(BUILD) CMAKE_ARGS=-DTIDEMARK_SANITIZE=$1
+	$(COMPILE) --target $(addsuffix _tests,$(notdir $2)) $3
+	for folder in $2; do \
+	  $(SANITIZED) ctest --test-dir $(BUILD)/$$folder \
 	    --parallel $(CORES) --timeout $(UNIT_SECONDS) --output-on-failure --no-tests=error || exit; \
 	done
+endef
+
+# The other folders' tests run their code on one thread.
+test-races: override BUILD = build-sanitize-thread
+test-races:
+	$(call sanitized,thread,src/os src/etcd src/nbd)
+
+# These test whole simulated groups, which takes too long here. The seeds run their code.
+SIMULATED = $(addprefix src/,history mirror node rejoin restore) testing/simulator
+TESTED = $(patsubst %/tests,%,$(wildcard src/*/tests lab/*/tests testing/*/tests))
+MEMORY = address,undefined
+SEEDS = $(SANITIZED) $(BUILD)/bin/tidemark-sim --jobs $(CORES)
+test-memory: override BUILD = build-sanitize-address
+test-memory:
+	$(call sanitized,$(MEMORY),$(filter-out $(SIMULATED),$(TESTED)),tidemark-sim)
+	$(SEEDS) --seeds 1..32
+	$(SEEDS) --seeds 1..10 --with moves
+	$(SEEDS) --seeds 1..10 --with rollback
 
 # `contained` has no network, so the guests' kernel is fetched first.
 test-known-bugs: everything released
@@ -95,7 +114,7 @@ lint: everything
 
 sanitize: sanitize-address sanitize-thread
 
-sanitize-address: SANITIZERS = address,undefined
+sanitize-address: SANITIZERS = $(MEMORY)
 sanitize-thread: SANITIZERS = thread
 sanitize-address sanitize-thread:
 	tools/fail-on-sanitizer-reports build-$@/reports \

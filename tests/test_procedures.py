@@ -72,3 +72,31 @@ def test_replacing_the_authority(group: Deployment) -> None:
     group.wait_until_replicated()
     assert "unreachable" in run(BIN / "tidemark", "status", site="east",
                                 config=old_operator / "cluster.toml").stdout
+
+
+def test_rebuilding_a_lost_site_on_new_hosts(group: Deployment) -> None:
+    group.init()
+    group.start()
+    group.connect("east", "db000.data").pwrite(b"mail", 0)
+    group.wait_until_replicated()
+    group.kill("east")
+    for folder in (group.scratch / "data").glob("east-*"):
+        shutil.rmtree(folder)
+    follow(group, "failover.md#fail-over")
+
+    text = group.config.read_text()
+    for index, old in enumerate(group.hosts["east"]):
+        group.hosts["east"][index] = f"{old}0"
+        text = text.replace(f"{old}:", f"{old}0:")
+    group.config.write_text(text)
+    group.tidemark("reload", site="west")
+    shutil.copy(group.config, group.dir)
+    run(BIN / "tidemark", "certs", "renew", dir=group.dir)
+    for index, host in enumerate(group.hosts["east"]):
+        shutil.copytree(group.dir / "hosts" / host, group.scratch / host)
+        group.start_etcd(f"east-{index}")
+        group.start_node(f"east-{index}")
+    wait_until(lambda: group.status("east")["state"] == "fenced", "the new hosts")
+    group.tidemark("rejoin", site="east", yes=True)
+    group.tidemark("switchover", site="east", yes=True)
+    assert group.connect("east", "db000.data").pread(4, 0) == b"mail"

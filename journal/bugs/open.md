@@ -64,6 +64,9 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Bug | Test |
 |---|---|---|
 | N78 | `move`, `switchover` and `rollback` [stop databases, and then wait](commands-stop-mail-without-etcd.md), if the source's etcd fails just after they have tried it. | None |
+| N120 | After a failback, a rollback of an unmirrored shard takes its database down and cannot end. | None |
+| N121 | A new volume is withheld if the last promotion withheld a removed one of its name. | None |
+| N122 | An upgrade stops all mail until `confirm` if one of two standby nodes is dead. | None |
 | N36 | With a journal that was [copied with reflinks](journal-shares-its-blocks.md) while its node ran, a full disk fails writes. | `test_a_journal_that_was_copied_in_use_fails_no_write` |
 | N59 | A source node [cannot start on a full XFS](no-start-on-a-full-xfs.md). | `test_a_source_node_starts_on_a_full_xfs` |
 | N38 | [A dead host's shard](dead-hosts-bar-outlasts-its-reason.md) is never handed over if the host died before a rejoin with `start_unconfirmed`, in a switchover that was then cancelled, or with a bar that 0.2.0 wrote. | `test_a_host_that_may_start_unconfirmed_is_handed_over_after_the_rejoin` |
