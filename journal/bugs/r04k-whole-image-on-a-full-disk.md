@@ -35,5 +35,11 @@ volume frees nothing on this disk. That was not built.
 Its length would not do: `fstrim` over empty space would stall the newest image. After a restart with two images, it takes every hole in the newest content for a trim.
 A trim that was received before a restart with one image is still missed. The tests are `TwoImagesOnASmallDisk.ATrim*`.
 
+**Tried for the restart** (K49): `Keeper::follow` looks for earlier trims at every standby copy that has a commit, and not only with two images. That mended it in the simulator, where
+the trim came while the standby's etcd was down. It may shift every seed, and was left out because the simulator's whole suite had not been run on it.
+
+**Parted databases** are open too. To hold commits for them would stall the whole group for one withheld database, and `detach`, which is the way out of that stall, is what parts them.
+To refuse the promotion would keep the other shards down too. To give the parting up would lose the database's only whole image.
+
 **Cost.** With two images a backlog needs twice its size in free space, and one nearly full node stalls the newest image. The reserve holds the whole floor,
 up to 1 GiB. Going back takes about seven syncs for each step of up to 32 MiB; its speed was not measured. A standby node has one more thread, which measures the free space ten times a second. Four new fields in messages.
