@@ -139,3 +139,16 @@ def test_a_removed_volume_counts_for_its_database_of_then(lab: Lab) -> None:
     assert "not whole" not in lab.tidemark("drill", "start", site="west", at=apart).stderr
     promoted = json.loads(lab.promote(at=together, json=True).stdout)
     assert promoted["withheld_volumes"] == ["db000.data"]
+
+
+def test_a_drill_that_a_restart_has_ended_bars_no_later_one(lab: Lab) -> None:
+    small_lab(lab, hosts=1)
+    lab.wait_until_on_every_copy()
+    start_drill(lab)
+    for node in "west-0", "west-1":
+        lab.kill(node)
+        lab.start(node)
+        lab.wait_until_on_every_copy()
+    lab.kill("west-0")
+    lab.wait_until_replicated()
+    start_drill(lab)

@@ -13,7 +13,7 @@ DrillNote::DrillNote(env::Env env, std::string shard, std::string folder)
     : env_(env),
       shard_(std::move(shard)),
       folder_(std::move(folder)),
-      timer_(env.loop.timer([this] { try_to_tell(); })) {}
+      timer_(env.loop.timer([this] { ask_until_heard(); })) {}
 
 bool DrillNote::read(env::Disk& disk, const std::string& folder) {
   const auto file = disk.open(folder + kFile, env::OpenMode::kExisting);
@@ -21,6 +21,7 @@ bool DrillNote::read(env::Disk& disk, const std::string& folder) {
 }
 
 void DrillNote::store(bool runs_on_partner, Callback<> done) {
+  if (std::exchange(on_dropped_, {})) stop_telling();
   if (!worker_) worker_ = env_.loop.worker("drill", env::Priority::kBackground);
   worker_->compute(
       [&disk = env_.disk, folder = folder_, runs_on_partner]() -> Status {
@@ -37,9 +38,18 @@ void DrillNote::store(bool runs_on_partner, Callback<> done) {
       });
 }
 
+void DrillNote::check(const std::string& partner, std::function<void()> on_dropped) {
+  line_.emplace(env_, shard_, partner);
+  on_dropped_ = std::move(on_dropped);
+  timer_->set(0ns);
+}
+
 void DrillNote::tell(const std::string& partner) {
   line_.emplace(env_, shard_, partner);
-  try_to_tell();
+  on_dropped_ = {};
+  request_.set_note_drill(true);
+  timer_->cancel();
+  ask_until_heard();
 }
 
 void DrillNote::stop_telling() {
@@ -47,11 +57,15 @@ void DrillNote::stop_telling() {
   line_.reset();
 }
 
-void DrillNote::try_to_tell() {
-  proto::Request note;
-  note.set_note_drill(true);
-  line_->ask(note, {}, kPatience, [this](const Result<Answer>& heard) {
-    heard ? stop_telling() : timer_->set(kInterval);
+void DrillNote::ask_until_heard() {
+  line_->ask(request_, {}, kPatience, [this](const Result<Answer>& heard) {
+    if (!heard) return timer_->set(kInterval);
+    const auto on_dropped = std::exchange(on_dropped_, {});
+    if (on_dropped && !heard->reply.state().has_drill()) {
+      store(false, [] {});
+      on_dropped();
+    }
+    stop_telling();
   });
 }
 
