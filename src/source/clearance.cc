@@ -184,7 +184,7 @@ void Clearance::take_operators_word() {
 // The disk is not given up as lost, since nothing else may have as much as it has.
 bool Clearance::does_its_host_agree() {
   if (!host_note_) return true;
-  if (host_note_->objects() && !took_operators_word_) take_operators_word();
+  if (host_note_->objects() && !took_operators_word_ && !worker_) take_operators_word();
   return host_note_->is_read() && (!host_note_->objects() || took_operators_word_);
 }
 
