@@ -16,8 +16,9 @@ comparison has ended and its disputes are [settled](settled-dispute-leaves-copie
 Such a copy now asks the source to compare anew, which stores that before it answers.
 
 That left three ways to serve the copy uncompared, found by reading. A switchover now waits 20 s for the comparison, and then refuses. A promotion prefers
-the standby's other copy, if that holds the cut. A local copy that could not tell its owner is unfit to inherit: the owner must return, or be restored.
+the standby's other copy, if that holds the cut. A local copy that has not been compared is unfit to inherit: the owner must return, or be restored.
 At first a standby copy stayed the second choice for good, and the tester of this fix saw a failover part a database by that.
-The copy now asks the source every 3 s, and forgets the trust once that has compared it.
+The copy now asks the source every 3 s, and forgets the trust once that has compared it. The same tester saw a disputed copy inherit after a failover, as only the old source knew of it.
+So the copy tells each new run of the source, which begins the comparison again.
 
 **Tests.** `test_trusted_volumes.py`, `TrustedCopy.*`.

@@ -60,10 +60,7 @@ proto::Compared load_or_begin(env::Disk& disk, const std::string& folder,
     return compared;
   }
   if (compared.is_done() && compared.unsettled().empty()) compared.clear_follows_a_trust();
-  if (was_trusted) {
-    compared.set_follows_a_trust(true);
-    compared.clear_source_knows();
-  }
+  if (was_trusted) compared.set_follows_a_trust(true);
   compared.clear_is_done();
   compared.clear_volume();
   compared.clear_offset();

@@ -74,32 +74,32 @@ void FirstComparison::begin_anew(Callback<Status> done) {
       });
 }
 
+std::optional<FirstComparison::Run> FirstComparison::run_of_the_source() const {
+  const Standing standing = copy_.standing();
+  if (standing.received == nullptr || standing.received->epoch() != standing.epoch) return {};
+  return Run(standing.epoch, standing.received->exact().incarnation());
+}
+
 void FirstComparison::tell_the_source() {
   const auto& volumes = copy_.config.shards.at(copy_.shard).volumes;
-  if (!compared_.follows_a_trust() || compared_.source_knows() || telling_ || volumes.empty() ||
-      !copy_.config.replicate || copy_.standing().serving != nullptr) {
-    return;
-  }
+  const std::optional<Run> run = run_of_the_source();
+  if (!follows_a_trust() || !run || told_ == run || telling_ || volumes.empty()) return;
+  compared_at_.reset();
   proto::Request request;
   request.set_compare_anew(true);
   telling_.emplace(
       copy_.env.loop, peers_, Extent{volume_id(volumes.front().name), 0, 1}, std::move(request),
       [](const Line::Answer&, Callback<bool> then) { then(true); },
-      [this](bool has_answered) {
-        if (has_answered && loads_ == 0) {
-          compared_.set_source_knows(true);
-          save_soon();
-        }
+      [this, run](bool has_answered) {
+        if (has_answered) told_ = run;
         telling_.reset();
       });
 }
 
 void FirstComparison::ask_if_compared() {
   survey_.reset();
-  auto is_due = [this] {
-    return compared_.source_knows() && loads_ == 0 && copy_.standing().received != nullptr;
-  };
-  if (!is_due()) return;
+  forget_trust_if_compared();
+  if (!told_ || told_ != run_of_the_source() || compared_at_) return;
   auto has_compared = [this](const admin::proto::ShardStatus& shard) {
     return shard.name() == copy_.shard && shard.phase() == admin::proto::ShardStatus::SERVING &&
            shard.has_blocks() && !shard.blocks().awaits_comparison();
@@ -112,12 +112,23 @@ void FirstComparison::ask_if_compared() {
   survey_.emplace(copy_.env, others, wire::SiteRecord{});
   survey_->ask({}, kRetryDelay / 3, [=, this](const admin::Answers& answers) {
     for (const auto& [node, answer] : answers.nodes) {
-      if (!is_due() || std::ranges::none_of(answer.shards(), has_compared)) continue;
-      compared_.clear_follows_a_trust();
-      compared_.clear_source_knows();
-      save_soon();
+      const auto shard = std::ranges::find_if(answer.shards(), has_compared);
+      if (shard == answer.shards().end() || answer.record().epoch().number() != told_->first)
+        continue;
+      compared_at_ = Lsn{shard->journaled_bytes()};
+      forget_trust_if_compared();
     }
   });
+}
+
+// It has then received what settled any dispute, and from the run that it told.
+void FirstComparison::forget_trust_if_compared() {
+  if (!follows_a_trust() || !compared_at_ || loads_ > 0 || told_ != run_of_the_source() ||
+      Lsn{copy_.standing().received->exact().lsn()} < *compared_at_) {
+    return;
+  }
+  compared_.clear_follows_a_trust();
+  save_soon();
 }
 
 // If this fails, the next start repeats the step.

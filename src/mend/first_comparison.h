@@ -20,7 +20,6 @@ class FirstComparison {
   std::size_t disputed_files() const;
   std::string doubt_of_local_copy() const;
   bool follows_a_trust() const { return !doubt_of_local_copy().empty(); }
-  bool owes_word_to_source() const { return follows_a_trust() && !compared_.source_knows(); }
   bool is_awaited() const { return loads_ > 0 || follows_a_trust(); }
   void begin_anew(
       Callback<Status> done);  // As after a trust here. `done` runs once that is durable.
@@ -36,9 +35,13 @@ class FirstComparison {
     std::vector<history::Disputed> disputed;
   };
 
+  using Run = std::pair<std::uint64_t, std::uint64_t>;  // Of the source: epoch and incarnation.
+
+  std::optional<Run> run_of_the_source() const;
   void load();
   void tell_the_source();
   void ask_if_compared();
+  void forget_trust_if_compared();
   void save_soon();
   void count_disputed();
   void settle();
@@ -55,6 +58,8 @@ class FirstComparison {
   proto::Compared compared_;
   int loads_ = 0;  // That are under way, and will replace `compared_`.
   std::optional<Canvass> telling_;
+  std::optional<Run> told_;              // A later run may be of another disk, which knows nothing.
+  std::optional<Lsn> compared_at_;       // That one's head, when it said that the copies are equal.
   std::optional<admin::Survey> survey_;  // Until the source has compared what it was told of.
   Step step_;
   compare::VolumeSizes walked_;  // One volume.

@@ -19,8 +19,7 @@ class Mender {
   void describe(admin::proto::BlockHealth& health) const;
   // Why the local copy may read otherwise than this one. Empty if there is no reason.
   std::string doubt_of_local_copy() const { return comparison_.doubt_of_local_copy(); }
-  // This copy has taken a file as it was, and the shard's owner has not heard of that.
-  bool has_untold_trust() const { return comparison_.owes_word_to_source(); }
+  bool follows_a_trust() const { return comparison_.follows_a_trust(); }
 
  private:
   struct Errand {

@@ -432,7 +432,7 @@ mirror::proto::Readiness Receiving::readiness() const {
   const mirror::proto::Bequest known = mirror::sums_for_heir(copy_.layout());
   readiness.set_layout(known.layout());
   *readiness.mutable_volume_sums() = known.volume_sums();
-  if (copy_.disk.mender().has_untold_trust()) {
+  if (copy_.disk.mender().follows_a_trust()) {
     readiness.set_problem(
         "a volume that was trusted there has yet to be compared with the owner's");
   }

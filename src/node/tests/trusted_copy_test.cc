@@ -45,6 +45,17 @@ TEST_F(TrustedCopy, IsNotPromotedInPlaceOfTheOther) {
   EXPECT_TRUE(read("west", "box") == mail);
 }
 
+TEST_F(TrustedCopy, InheritsNothingFromTheOwnerOfALaterEpoch) {
+  group.stop("west-0");
+  trust_another_file_on("west-0");
+  run_for(12s);
+  ASSERT_OK(group.fail_over());
+  ASSERT_OK(group.rejoin_east());
+  run_for(20s);
+  EXPECT_FALSE(move_to("west-0"));
+  EXPECT_TRUE(read("west", "box") == mail);
+}
+
 TEST_F(TrustedCopy, InheritsNothingFromAnOwnerThatNeverHeardOfIt) {
   group.file.failover.move_after.reset();
   ASSERT_OK(group.reload());
