@@ -6,7 +6,7 @@ import shutil
 
 from drills import next_point, write_and_replicate
 from harness import Lab, run, wait_until
-from steps import (BLOCK, HISTORY, LOCAL_COPIES, MAIL, comes_true, edit, remove_table, small_lab,
+from steps import (BLOCK, HISTORY, LOCAL_COPIES, MAIL, edit, remove_table, small_lab,
                    without_database)
 
 BOX = '\n[[shards.{}.volumes]]\nname = "box"\nsize = "2MiB"\n'
@@ -177,6 +177,5 @@ def test_a_stopped_host_is_not_removed_with_stale_files(lab: Lab) -> None:
     without_database(lab, "db001")
     remove_table(lab, "shards.mbx001")
     remove_table(lab, "nodes.east-1")
-    if comes_true(lambda: not lab.tidemark("reload", site="east", yes=True, check=False).returncode,
-                  15):
-        assert file.read_bytes()[:BLOCK] == MAIL
+    wait_until(lambda: lab.tidemark("reload", site="east", yes=True), "the removal", 15)
+    assert file.read_bytes()[:BLOCK] == MAIL

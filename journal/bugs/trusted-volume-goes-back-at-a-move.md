@@ -19,6 +19,6 @@ That left three ways to serve the copy uncompared, found by reading. A switchove
 the standby's other copy, if that holds the cut. A local copy that has not been compared is unfit to inherit: the owner must return, or be restored.
 At first a standby copy stayed the second choice for good, and the tester of this fix saw a failover part a database by that.
 The copy now asks the source every 3 s, and forgets the trust once that has compared it. The same tester saw a disputed copy inherit after a failover, as only the old source knew of it.
-So the copy tells each new run of the source, which begins the comparison again.
+So the copy tells each new run of the source, which begins the comparison again. Until it has forgotten the trust, `status` lists it.
 
 **Tests.** `test_trusted_volumes.py`, `TrustedCopy.*`.

@@ -63,6 +63,13 @@ Problems block_problems(const proto::ShardStatus& shard) {
                                          "this lasts, its disk is too slow or too busy",
                                          shard.name(), config::format_duration(age))});
   }
+  if (blocks.follows_a_trust() && shard.phase() == proto::ShardStatus::RECEIVING) {
+    problems.push_back(
+        {Code::kAtRisk,
+         fmt::format(
+             "has trusted a volume of {}, which the source has not yet found equal to its own",
+             shard.name())});
+  }
   if (blocks.disputed_files() > 0) {
     problems.push_back(
         {Code::kCopiesDisputed,
