@@ -43,7 +43,6 @@ The one with a trickling backlog took over half an hour once cuts committed, as 
 So at the first commit after a strike it has no earlier image of that volume, by which to tell that a mark cost a good copy. No test strikes one.
 
 **Cost.** On a link so slow that batches queue for over 100 ms, a race takes about 2 s of the shard's share, or 256 KiB, at most every 8 s and in the end every 64 s.
-Probes are not counted against a bandwidth cap.
 
 **Left.** By reading, a route is not suspected while the shard only compares digests, or while no other shard writes, so that the pacer fits the whole window to it.
 
@@ -92,3 +91,13 @@ spool, which keeps only every 32nd cut.
 **Cost.** While a host is over 20 ms away, the newest image stands for 1.5 s longer at each patient cut. The first version did that from 2 ms on, which `TwoImages.AHostOnASlowNetwork…` refused.
 
 **Left.** A far host that also ships over 2 s late joins only when the standby happens to wait for it.
+
+## What a tester found in these fixes
+
+| Find | Done |
+|---|---|
+| In a site of two, a leader with 600 ms made the sound host hold its writes for 1 s. | Undone there: neither knows whose network is slow. So such a site's whole image still stands (`AFarHostOfTwoHoldsNoImageBack`, a known bug). |
+| Races took a cap of 1 MB/s to 3.5. | Under a cap, probes count against it, and are at most a fifth of a second of the shard's rate. So only a route well below that rate is then found. |
+| With writers that wait for their replies, a host at 900 ms or 1.5 s was part of no whole cut. | A host that holds its replies declines nothing, so the leader stopped waiting for it. It now waits on. |
+| So it was with a leader at 600 ms that had resigned. It kept changing its route, as a direct probe has only 1 s. | Open. |
+| A thin route is not left if no other host writes. | Open. |

@@ -13,6 +13,12 @@ constexpr int kFarProbesPerRoundTrip = 8;  // Two in the room at a window's open
 constexpr Nanos kDelayAfterRefusal = 1s;
 constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
 
+// Of two nodes, the one with the slow network may be the leader, and the sound one must not pause.
+bool is_too_far_to_hold(const ClockBound& bound, const Options& options) {
+  return options.site_nodes.size() == 2 && bound.is_far() &&
+         bound.least_round_trip() > kWidestNearBound;
+}
+
 }  // namespace
 
 Member::Member(env::Env env, const Options& options)
@@ -87,7 +93,9 @@ void Member::on_message(const env::Message& message) {
   }
   if (!term_) return;
   if (news->has_grid()) {
-    timeline_.follow(*term_, from_wire(news->grid()), news->grid().voids_earlier());
+    Grid grid = from_wire(news->grid());
+    if (is_too_far_to_hold(timeline_.bound(), options_)) grid.patient.reset();
+    timeline_.follow(*term_, grid, news->grid().voids_earlier());
   }
   if (!std::exchange(leader_is_idle_, news->idle())) wake_leader_on_write();
 }
@@ -127,8 +135,9 @@ void Member::probe() {
          : probe_timer_->cancel();
   wire::ToLeader message;
   const Nanos width = bound.width(env_.clock.steady()).value_or(0ns);
+  const bool is_waited_for = is_far && !is_too_far_to_hold(bound, options_);
   message.mutable_probe()->set_bound_width(
-      std::clamp(width, 0ns, is_far ? Nanos::max() : kWidestNearBound).count());
+      std::clamp(width, 0ns, is_waited_for ? Nanos::max() : kWidestNearBound).count());
   const Ticket marked = timeline_.begin_exchange();
   probes_.push_back({env_.clock.steady(), marked});
   send(message);
