@@ -46,6 +46,7 @@ void Race::begin_heat() {
     auto on_close = [this, way](const Error&) {
       if (way == field_.suspect) finish(std::nullopt);
     };
+    field_.on_sent(field_.bytes);
     channels_.push_back(knock(env_.network, way, field_.service, field_.bytes,
                               {.silence_limit = 3 * kSlowestWinner},
                               {[this, way](const env::Message&) { on_arrival(way); }, on_close}));

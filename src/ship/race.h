@@ -3,6 +3,7 @@
 // Destroying it cancels it.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "env/env.h"
@@ -28,6 +29,7 @@ class Race {
     Way suspect;
     std::vector<Way> rivals;
     std::uint64_t bytes = 0;
+    std::function<void(std::uint64_t)> on_sent;
   };
 
   // `done` gets the rival that has beaten the suspect clearly in every heat. It may destroy this.

@@ -11,7 +11,8 @@ namespace {
 
 // After a reference has failed, so that a standby with bad bytes still gets the link's full speed.
 constexpr Nanos kRestFromReferences = 30s;
-constexpr Nanos kLongestRedial = 3s;  // A link that is down for longer has had an outage.
+constexpr std::uint64_t kStepsInProbe = 4;  // Under a cap, where the stream waits to pay for them.
+constexpr Nanos kLongestRedial = 3s;        // A link that is down for longer has had an outage.
 
 }  // namespace
 
@@ -35,7 +36,14 @@ Sender::Sender(env::Env env, Outbox& outbox, refer::Finder& finder, pace::Client
                 [this](const Error& error) { end_session(error); },
                 [this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
                 [this] { return outbox_.summary().base; },
-                [this](const std::string& volume) { events_.on_fit(volume, true); }}) {}
+                [this](const std::string& volume) { events_.on_fit(volume, true); }}) {
+  standby_.thin_route().set_meter({[this, &pacing] {
+                                     return pacing.cap() == 0
+                                                ? UINT64_MAX
+                                                : kStepsInProbe * allowance_.step_bytes();
+                                   },
+                                   [this](std::uint64_t bytes) { allowance_.on_sent(bytes); }});
+}
 
 void Sender::on_progress() {
   if (transmitter_) transmitter_->pump();

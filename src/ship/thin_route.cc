@@ -53,7 +53,8 @@ void ThinRoute::on_stream_end() {
 }
 
 void ThinRoute::race(std::uint64_t bytes) {
-  Race::Field field{service_, events_.present(), events_.rivals(), bytes};
+  Race::Field field{service_, events_.present(), events_.rivals(),
+                    std::min(bytes, meter_.most_bytes()), meter_.on_sent};
   if (field.rivals.empty()) return;
   auto on_end = [this, bytes, suspect = field.suspect](std::optional<Way> winner) {
     race_.reset();
@@ -77,11 +78,12 @@ void ThinRoute::race_the_shunned() {
     shunned_.reset();
     events_.on_mended();
   };
-  return_race_.emplace(env_,
-                       Race::Field{service_, *shunned_,
-                                   present == shunned_ ? events_.rivals() : std::vector{present},
-                                   kReturnFactor * shunned_at_bytes_},
-                       on_end);
+  return_race_.emplace(
+      env_,
+      Race::Field{service_, *shunned_,
+                  present == shunned_ ? events_.rivals() : std::vector{present},
+                  std::min(kReturnFactor * shunned_at_bytes_, meter_.most_bytes()), meter_.on_sent},
+      on_end);
 }
 
 }  // namespace tidemark::ship

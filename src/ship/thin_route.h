@@ -20,8 +20,15 @@ class ThinRoute {
     Callback<> on_mended;
   };
 
+  // Probes count against a cap on the bandwidth.
+  struct Meter {
+    std::function<std::uint64_t()> most_bytes = [] { return UINT64_MAX; };  // Of one.
+    std::function<void(std::uint64_t)> on_sent = [](std::uint64_t) {};
+  };
+
   ThinRoute(env::Env env, std::string service, Events events);
 
+  void set_meter(Meter meter) { meter_ = std::move(meter); }
   void note_receipt(std::uint64_t bytes, Nanos round_trip);
   // Call it often while there is a stream. It calls no event but the first two.
   void look(bool is_behind, bool lacks_a_receipt);
@@ -42,6 +49,7 @@ class ThinRoute {
   env::Env env_;
   std::string service_;
   Events events_;
+  Meter meter_;
   Nanos least_round_trip_ = Nanos::max();
   std::optional<Spell> spell_;
   Nanos queued_at_ = Nanos::min();

@@ -82,6 +82,21 @@ INSTANTIATE_TEST_SUITE_P(, ThinRouteOf,
                                          std::pair("west-1", "to west-1 is thin")),
                          [](const auto& test) { return test.param.first.substr(0, 4); });
 
+TEST(ThinRoute, IsLeftWithinTheCap) {
+  constexpr std::uint64_t kCap = 150 * kKiB;
+  config::Config config = config_of({.cut_period = 100ms});
+  config.bandwidth_cap = kCap;
+  Cluster cluster(1, config);
+  fake::LinkConditions& route = cluster.network().own_route("east-1");
+  ASSERT_OK(start_and_rest(cluster));
+  route.bytes_per_second = 30 * kKiB;
+  write_for(cluster, {"s1", "s1"}, 15s);
+  EXPECT_THAT(cluster.fresh_status("east").problems, Contains(HasSubstr("is thin")));
+  const std::uint64_t before = cluster.network().bytes_sent("east", "west");
+  write_for(cluster, {"s1", "s1"}, 20s);
+  EXPECT_LT(cluster.network().bytes_sent("east", "west") - before, 21 * kCap);
+}
+
 TEST(ThinRoute, IsNotSuspectedOnALinkThatIsSlowForEverybody) {
   Cluster cluster(1, Shape{.cut_period = 100ms});
   ASSERT_OK(start_and_rest(cluster));
