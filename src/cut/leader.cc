@@ -131,6 +131,11 @@ void Leader::on_probe(Session& session, const wire::Probe& probe, std::optional<
   reply.set_idle(schedule_.is_idle());
   session.channel->send({.head = reply.SerializeAsString()});
   session.bound_width = Nanos{probe.bound_width()};
+  // While a far node holds its replies, its clients may send nothing for which it would decline.
+  if (session.bound_width <= kWidestNearBound || !is_gathered(now)) return;
+  for (const std::uint32_t shard : session.shards) {
+    if (laggards_.declines(shard, now)) laggards_.note_declined(shard, now);
+  }
 }
 
 void Leader::on_hello(const std::string& node, const wire::Hello& hello) {
