@@ -39,3 +39,7 @@ Neither was paid at first, since both fall on groups that never restore etcd. Bu
 Seals are now trusted only with `--trust-etcd`. Without it the shards serve, the newest image goes on, and the whole one waits. The first of those tests now confirms the site too.
 
 **Assumed.** A peer that runs also reads etcd while the node serves out of its reach.
+
+**That assumption's bug is now shown (K20, open).** In `NoCutPassesASealThatWasBrokenWhileItsPeersLackedEtcd` both peers run without etcd, the node serves out of their reach and dies, and etcd goes back.
+The peers see just what they would in a plain outage of etcd beside a dead host. So the only cure is to distrust every seal after each such outage, which stalls the whole image until
+`confirm --trust-etcd`, in groups that never restore etcd. That was not built.

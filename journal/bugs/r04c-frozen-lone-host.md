@@ -22,3 +22,6 @@ right in both runs. It now says that of any age over 1.5 s, once no etcd member 
 
 **Limits, in docs/guarantees.md.** A freeze of under about 2 s, since etcd's clock shows whole seconds; one while the node is stopped; and the 1.5 s after one.
 Adding 2 s to each lone figure would cover the first, and overstate every figure that `test_clocks.py` holds to 0.2%.
+
+**Still open (K21).** `ALoneHostThatWasJustFrozenUnderstatesNoLag` shows 0.4 s for a minute. The cure is to answer each question only after a new exchange with another machine. Status, metrics and the page
+all take the node's state in one turn of its loop, and would each have to wait. With etcd's whole seconds it would still miss a short freeze. That was not built.

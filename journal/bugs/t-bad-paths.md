@@ -97,7 +97,7 @@ spool, which keeps only every 32nd cut.
 | Find | Done |
 |---|---|
 | In a site of two, a leader with 600 ms made the sound host hold its writes for 1 s. | Undone there: neither knows whose network is slow. So such a site's whole image still stands (`AFarHostOfTwoHoldsNoImageBack`, a known bug). |
-| Races took a cap of 1 MB/s to 3.5. | Under a cap, probes count against it, and are at most a fifth of a second of the shard's rate. So only a route well below that rate is then found. |
-| With writers that wait for their replies, a host at 900 ms or 1.5 s was part of no whole cut. | A host that holds its replies declines nothing, so the leader stopped waiting for it. It now waits on. |
+| Races took a cap of 1 MB/s to 3.5. | Under a cap, probes count against it, and are at most a fifth of a second of the shard's rate. So only a route well below that rate is then found at once: the tester's, at half of it, took 39 s. The mean was then 1.00 MB/s. |
+| With writers that wait for their replies, a host at 900 ms or 1.5 s was part of no whole cut. | A host that holds its replies declines nothing, so the leader stopped waiting for it. It now waits on. In one run at 900 ms the lag reached 24 s, as three of five holds were still in vain. 1.5 s was not tried again. |
 | So it was with a leader at 600 ms that had resigned. It kept changing its route, as a direct probe has only 1 s. | Open. |
 | A thin route is not left if no other host writes. | Open. |

@@ -27,3 +27,4 @@ Each ran six times at a load average of about 200.
 | `test_leader_on_a_slow_network_gives_up_the_lead` | 2 | Shards were left behind, yet the leader never resigned. Of the conditions for that, only one could be false: a leader did not look while it counted as starved, which lasts a minute after any stalls. Followers that are starved too do not take the key. That is the 60 s of K54. | Only present stalls keep it from looking. `BadPaths.ALeaderOnASlowNetworkGivesUp…` shows it. |
 | `test_cuts_commit_past_a_sick_node[hung-leader]` | 2 | A standby node sent the hung shard to its partner, now for a starved processor and not a slow disk. The stand-in was needed. | The test excuses both kinds of refusal, still only of that shard. |
 | The same | 2 | Both standby nodes were starved for over 30 s, and passed the streams back and forth. | Nothing: that is three sick machines. |
+| The same | 1 | The run left no logs of it. | Not traced |

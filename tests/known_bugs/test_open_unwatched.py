@@ -1,0 +1,18 @@
+"""Open bugs of faults that look like something else to the nodes."""
+
+from expected import check_scenario, shows
+
+
+@shows("K20: a cut passes a seal that was broken while its peers lacked etcd, if etcd goes back.")
+def test_no_cut_passes_a_seal_that_was_broken_unseen() -> None:
+    check_scenario("NoCutPassesASealThatWasBrokenWhileItsPeersLackedEtcd")
+
+
+@shows("K21: a lone host that was just frozen understates the lag.")
+def test_a_frozen_lone_host_understates_no_lag() -> None:
+    check_scenario("ALoneHostThatWasJustFrozenUnderstatesNoLag")
+
+
+@shows("K47: in a site of two, a host that is over 250 ms away holds the whole image back.")
+def test_a_far_host_of_two_holds_no_image_back() -> None:
+    check_scenario("AFarHostOfTwoHoldsNoImageBack")
