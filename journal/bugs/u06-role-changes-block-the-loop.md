@@ -23,5 +23,8 @@
 
 **Tests.** `Loop.*` in the simulator, and `Worker.ALooseOneIsDestroyedWhileItsJobHangs`.
 
+**Tests that had rested on their seed.** `DeposedSite.SaysThatAShardHasStopped` needs a stored config, and now waits for one: it had come to kill the node first.
+`Homecoming.TakesBackNoRecord…` mended the second tail, which may lack the last writes. It now mends one that reaches the seal.
+
 **Left,** by reading. A reload that removes a shard still waits on the loop for the running jobs of its store. A copy that takes an adopted file looks for the operator's word there.
 The orders of a snapshot, a rollback and a carry-back ask there for the free space, which ext4 and XFS know without the device.

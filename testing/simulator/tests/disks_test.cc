@@ -102,6 +102,9 @@ TEST_F(Disks, OlderCutsUnderHigherNumbersAreNeverCommitted) {
 TEST(DeposedSite, SaysThatAShardHasStopped) {
   Cluster cluster(1, kOnePair);
   ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.await("a stored config", [&] {
+    return group::is_accepted(cluster.hosts().host("east-0")->keeper().edition().version());
+  }));
   cluster.machine("east-0").kill();
   cluster.oracle().expect_handover(true);
   ASSERT_OK(cluster.promote("west"));
