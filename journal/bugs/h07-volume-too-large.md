@@ -37,3 +37,6 @@ When a copy has a file for it, the first copy runs.
 **Cost.** The volume's writes still cross the link. As in any first copy, its whole database is unprotected, and its shard is not handed over.
 
 **Left.** A *growth* that neither copy can follow still stops the shard. To go on would give up that database's only image at the standby, which nobody has asked for. Such a reload is refused unless both copies are away.
+
+A tester found that `restore` fails for such a shard, as it asks the standby for that volume too. No data is lost. To plan it at size 0 would have it zeroed, which must not happen to an adopted
+file that has survived, so that was not done in haste. `test_open_too_large.py` shows both. After a failover, `rejoin` is refused until there is room or the volume is given up.

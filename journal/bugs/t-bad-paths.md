@@ -86,11 +86,13 @@ spool, which keeps only every 32nd cut.
 
 **Fix.** Such a cut gets a number that a backlog keeps, and once it is complete the others' next cut comes 1.5 s later.
 
-**Tests.** `BadPaths.AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut`, and `test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s`, which was a known bug's.
+**Test.** `test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s`, which was a known bug's.
 
 **Cost.** While a host is over 20 ms away, the newest image stands for 1.5 s longer at each patient cut. The first version did that from 2 ms on, which `TwoImages.AHostOnASlowNetwork…` refused.
 
-**Left.** A far host that also ships over 2 s late joins only when the standby happens to wait for it.
+**Left.** A far host that also ships over 2 s late joins only when the standby happens to wait for it. So does a late one whose requests stall for a second:
+it then declines nothing, so the others' cuts do not pause for it. `AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut` was written as this fix's test. It passed until other changes moved its timing,
+and then showed that, at a lag of 14 s. It is now a known bug's. The cure to try is for the leader itself to fail the cuts that follow a patient one.
 
 ## What a tester found in these fixes
 
