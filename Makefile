@@ -76,21 +76,19 @@ SANITIZED = tools/fail-on-sanitizer-reports $(BUILD)/reports
 define sanitized
 	@tools/install-packages lab test
 	$(MAKE) configured BUILD=$(BUILD) CMAKE_ARGS=-DTIDEMARK_SANITIZE=$1
-	$(COMPILE) --target $(addsuffix _tests,$(notdir $2)) $3
-	for folder in $2; do \
-	  $(SANITIZED) ctest --test-dir $(BUILD)/$$folder \
-	    --parallel $(CORES) --timeout $(UNIT_SECONDS) --output-on-failure --no-tests=error || exit; \
-	done
+	$(COMPILE) --target $(addsuffix _tests,$2) $3
+	$(SANITIZED) ctest --test-dir $(BUILD) --label-regex "^($$(echo $2 | tr ' ' '|'))$$" \
+	  --parallel $(CORES) --timeout $(UNIT_SECONDS) --output-on-failure --no-tests=error
 endef
 
 # The other folders' tests run their code on one thread.
 test-races: override BUILD = build-sanitize-thread
 test-races:
-	$(call sanitized,thread,src/os src/etcd src/nbd)
+	$(call sanitized,thread,os etcd nbd)
 
 # These test whole simulated groups, which takes too long here. The seeds run their code.
-SIMULATED = $(addprefix src/,history mirror node rejoin restore) testing/simulator
-TESTED = $(patsubst %/tests,%,$(wildcard src/*/tests lab/*/tests testing/*/tests))
+SIMULATED = history mirror node rejoin restore simulator
+TESTED = $(notdir $(patsubst %/tests,%,$(wildcard src/*/tests lab/*/tests testing/*/tests)))
 MEMORY = address,undefined
 SEEDS = $(SANITIZED) $(BUILD)/bin/tidemark-sim --jobs $(CORES)
 test-memory: override BUILD = build-sanitize-address
@@ -103,7 +101,7 @@ test-memory:
 # `contained` has no network, so the guests' kernel is fetched first.
 test-known-bugs: everything released
 	@tools/install-packages lab test
-	$(AS_ROOT) tools/debian-kernel build/debian-kernel linux-image-amd64
+	$(AS_ROOT) tools/debian-kernel build/debian-kernel-6.12 linux-image-6.12-amd64
 	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
 	  tests/known_bugs/contained $$((600 + 3600 / $(LABS))) \
 	  /usr/bin/python3 -B -m pytest tests/known_bugs --numprocesses $(LABS) -rfExX $(PYTEST_ARGS)

@@ -30,7 +30,8 @@ function(tidemark_subsystem)
   if(TIDEMARK_TESTS AND tests)
     add_executable(${name}_tests ${tests})
     target_link_libraries(${name}_tests tm_${name} ${ARG_TESTS_USE} GTest::gmock GTest::gtest_main)
-    gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
+    gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                         PROPERTIES LABELS ${name})
   endif()
 endfunction()
 

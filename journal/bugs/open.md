@@ -12,7 +12,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K16 | [Another group's folder](shard-of-another-group-is-promoted.md) still passes if it was copied in before the upgrade, or while etcd is silent or empty. The other copy keeps the group's data. | `test_a_trials_folder_is_not_taken_beside_an_empty_etcd` |
 | K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. A fix barred ordinary failovers, and was undone. | `test_a_promotion_is_not_repeated_on_a_backup_of_etcd` |
 | K5 | If etcd is put back twice, so that it [forgets a handover](forgotten-handover-and-a-changed-heir.md) and then that the old owner served again, the heir serves without those later writes. They are set aside. | `test_an_heir_that_slept_loses_no_write`, `AConfirmedHeirDoesNotServeWithoutTheOldOwnersLaterWrites` |
-| K20 | Two nodes answer for a shard that [went alone unseen](forgotten-going-alone.md), if etcd is then put back while it reaches neither a peer nor the standby. By reading, a cut then also passes its writes on [a stale seal](r04b-seal-broken-unseen.md). | `test_a_shard_that_went_alone_unseen_is_not_handed_over` |
+| K20 | Two nodes answer for a shard that [went alone unseen](forgotten-going-alone.md), if etcd is then put back while it reaches neither a peer nor the standby. By reading, a cut then also passes its writes on [a stale seal](r04b-seal-broken-unseen.md). | `test_a_shard_that_went_alone_unseen_is_not_handed_over`, `test_no_cut_passes_a_seal_that_was_broken_unseen` |
 | N4 | [A page of checksums](checkpoint-gives-up-a-checksum-page.md) is still lost if what lies below it is damaged too, or cannot tell its versions apart. So are the writes below it that a backlog holds by reference. | None |
 | N92 | After an empty etcd, a shard that was [detached while it served](stale-node-undoes-a-detach.md) must be detached again. | `TheDetachOfAShardThatServesOutlastsAnEmptyEtcd` |
 | N104 | A [removed](removed-shard-awaits-nothing.md) host's files can still lack answered writes with no warning, if it ran 0.2.0, or crashed while etcd was down or just after its first write in a while. | None |
@@ -32,15 +32,16 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. On another build, seed 313 ended with unmended blocks after a file was swapped. None is traced. | None: seeds move with the code |
 | N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. | None |
 | N63 | A point still passes for whole [though it lacks a volume that 0.2.0 removed](point-lacks-a-removed-volume.md), if that went with its whole shard or was not named after its database. The points of a backlog that waited during a reload go by the new `database` keys. | None |
+| N71 | By reading, `restore` may take a standby copy that [`trust-volume`](trusted-volume-goes-back-at-a-move.md) has left uncompared. | None |
 | N114 | [Two seeds](seeds-from-93000001.md) failed beside a rollback: 93000075 `--with moves`, and 1044 `--with rollback remove-host add-host`. By reading, the oracle is wrong in both, which is not confirmed. Seed 1054 with the latter never ends. | None: seeds move with the code |
 | K23 | [A repair by `verify`](repair-changes-snapshots.md) changes existing snapshots. A fix let a rollback bring the damage back, and was undone. | `test_a_repair_changes_no_snapshot` |
-| K21 | In the simulator, [a lone host that was frozen](r04c-frozen-lone-host.md) understates the lag. | None |
 
 ## False reports
 
 | Id | Bug | Test |
 |---|---|---|
 | K24 | `verify` needs a standby, so before a rejoin a promoted site's [second copies](local-copies-go-unchecked.md) are only scrubbed. | `test_verify_compares_a_promoted_sites_second_copies` |
+| K21 | [A lone host that was frozen](r04c-frozen-lone-host.md) understates the lag. | `test_a_frozen_lone_host_understates_no_lag` |
 | N128 | Seen once each: with a node's certificate expired, `status` calls a database unserved that takes writes. Once an etcd member's has expired, `CertificatesExpire` clears. | None |
 | N116 | [The `limit` of 0.2.0](n51-n57-limit-lives-only-in-etcd.md) exits 0 against upgraded nodes, and does nothing. | `test_an_old_limit_works_or_fails` |
 
@@ -78,6 +79,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Bug | Test |
 |---|---|---|
 | K49 | [A trim larger than the standby's free space](r04k-whole-image-on-a-full-disk.md) still holds up a promotion if only parted databases are left behind, or if it came before a restart. | `test_a_trim_of_a_parted_database_holds_no_promotion_up` |
+| N129 | `restore` fails for a shard with [a volume that no standby copy can hold](h07-volume-too-large.md), so its other databases stay down. | `test_a_growth_that_no_standby_can_follow_stalls_no_other_volume` |
 | N83 | With one standby copy, [a promoted site cannot roll back](promoted-site-cannot-roll-back.md) a served database until the rejoin. | `test_a_promoted_site_with_one_copy_rolls_back` |
 | N127 | A reload that races a switchover can end that with writes stopped, and hang. Running both again mends it. Seen three times, and not traced. | None |
 | K41 | `promote` can choose [a copy whose device hangs](promote-picks-hung-volumes.md) while nothing is to be written to it. | `test_no_shard_is_promoted_on_an_idle_device_that_hangs` |
@@ -88,9 +90,10 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Bug | Test |
 |---|---|---|
 | K46 | [A thin route](t-bad-paths.md) goes unnoticed while no other shard writes, or, by reading, while the shard only compares. | None |
-| K47 | A host that loses large packets on every path, or is over 250 ms from its leader, holds the whole image back. | `test_a_host_that_loses_large_packets_holds_no_image_back`, `test_a_host_that_is_very_far_from_its_leader_is_part_of_a_cut` |
+| K47 | A host that is [over 0.6 s from its leader](t-bad-paths.md), or over 250 ms in a site of two, can hold the whole image back. `status` does not name a path that loses large packets. | `test_a_far_host_of_two_holds_no_image_back` |
+| N118 | A host that has [lost its peers](t-bad-paths.md) and also ships late can miss a patient cut, so the whole image falls behind. | `AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut` |
 | K48 | By reading, a host still holds the whole image back if it [writes more](r04m-slow-shipper.md) than one core compresses, or than its disk reads of a backlog. | None |
-| K50 | [A growth that neither standby copy can follow](h07-volume-too-large.md) stops its shard from shipping. `reload` refuses it unless both copies are away. | None |
+| K50 | [A growth that neither standby copy can follow](h07-volume-too-large.md) stops its shard from shipping. `reload` refuses it unless both copies are away. A volume that was too large is copied only once both have room. | `test_a_growth_that_no_standby_can_follow_stalls_no_other_volume` |
 | K51 | Nothing commits while either site's etcd has no majority. | `test_cuts_commit_without_the_standbys_etcd` |
 | K52 | A host that dies with no mirrors stalls the whole image, which no fix can change. But a shard also [has none for a while](no-mirrors-after-a-change-of-volumes.md) after its volumes change. | `test_a_dead_host_with_no_mirrors_holds_no_image_back`, `AShardKeepsItsMirrorsWhenAVolumeGrows` |
 | N67 | A host whose network flaps held the whole image for 43 s, in 1 of 4 runs. On 0.2.0, seed 90003761 ends with a lost disk that is never restored. | None |
