@@ -79,8 +79,13 @@ def test_it_is_not_attached_though_that_release_has_deleted_its_undo(group: Depl
     undo = leave_half_done(group)
     group.wait_until_replicated()
     group.tidemark("promote", site="west", yes=True)
-    for snapshot in json.loads(group.tidemark("snapshot", "list", site="west", json=True).stdout):
-        group.tidemark("snapshot", "delete", snapshot["name"], site="west")
+
+    def has_deleted_all() -> bool:  # That release refuses while a copy changes its role.
+        listed = json.loads(group.tidemark("snapshot", "list", site="west", json=True).stdout)
+        for snapshot in listed:
+            group.tidemark("snapshot", "delete", snapshot["name"], site="west")
+        return not listed
+    wait_until(has_deleted_all, "the deletions")
     upgrade(group)
     wait_until(lambda: group.status("west")["serving"], "the west to serve")
     refused = group.tidemark("attach", site="west", yes=True, check=False)

@@ -156,6 +156,10 @@ class Operations {
         return fail("one bit was flipped, and verify said:\n{}", *said);
       }
       TRY(timed("again", {"verify"}, standby()));
+      // The source may have met the difference first. A switchover waits until that is settled.
+      for (const auto& host : lab_.layout().nodes_of(source_)) {
+        std::filesystem::remove_all(lab_.layout().data_of(host) / "shards" / kShard / "disputed");
+      }
       return {};
     });
   }
