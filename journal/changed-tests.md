@@ -320,3 +320,12 @@ Read by a model that wrote none of these changes. It read the diffs, and ran non
 
 `test_a_link_that_drops_large_packets_is_a_problem_at_every_look` needs channels that are answered and carry no batch. Nodes now [get past its fault](bugs/t-bad-paths.md)
 with small packets, so it drops those too once a connection is greeted. Its assertions are unchanged.
+
+## Two set-ups that raced
+
+| Test | What changed | Why |
+|---|---|---|
+| `test_the_benchmark_of_operations_checks_every_step` | The benchmark deletes the source's `disputed` files after its repair, as the runbook says. | It trusts a damaged file. If the source compared it before `verify` did, the switchover rightly refused. |
+| `test_it_is_not_attached_though_that_release_has_deleted_its_undo` | The set-up repeats 0.2.0's `snapshot delete` until no snapshot is left. | That release can refuse just after a promotion. |
+
+Neither changes a check. Nobody but their author has read them.

@@ -33,6 +33,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. | None |
 | N63 | A point still passes for whole [though it lacks a volume that 0.2.0 removed](point-lacks-a-removed-volume.md), if that went with its whole shard or was not named after its database. The points of a backlog that waited during a reload go by the new `database` keys. | None |
 | N71 | By reading, `restore` may take a standby copy that [`trust-volume`](trusted-volume-goes-back-at-a-move.md) has left uncompared. | None |
+| N130 | Once, the replay of an old folder that nobody could judge [overwrote a block of an adopted file](replay-misses-a-block.md) that its salvage file then lacked. | None but `test_an_old_folder_that_nobody_can_judge…`, which is not marked |
 | N114 | [Two seeds](seeds-from-93000001.md) failed beside a rollback: 93000075 `--with moves`, and 1044 `--with rollback remove-host add-host`. By reading, the oracle is wrong in both, which is not confirmed. Seed 1054 with the latter never ends. | None: seeds move with the code |
 | K23 | [A repair by `verify`](repair-changes-snapshots.md) changes existing snapshots. A fix let a rollback bring the damage back, and was undone. | `test_a_repair_changes_no_snapshot` |
 
