@@ -58,7 +58,9 @@ BlockKeeper::BlockKeeper(env::Env env, Host& host, std::string folder,
       folder_(std::move(folder)),
       volumes_(std::move(volumes)),
       hooks_(std::move(hooks)),
-      scrubber_(env, volumes_, {hooks_.has_replayed, hooks_.last_write, [this] { host_.wake(); }}),
+      scrubber_(env, volumes_,
+                {hooks_.has_replayed, hooks_.awaits_unjudged_replay, hooks_.last_write,
+                 [this] { host_.wake(); }}),
       worker_(env.loop.worker("blocks", env::Priority::kBackground)),
       refresher_(env, *worker_, folder_, volumes_) {}
 

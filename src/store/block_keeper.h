@@ -13,6 +13,7 @@ class BlockKeeper final : public Blocks {
  public:
   struct Hooks {
     std::function<bool()> has_replayed;                            // As for the scrubber.
+    std::function<bool()> awaits_unjudged_replay;                  // So is this.
     Callback<const Extent&, Callback<Result<Bytes>>> read_newest;  // With marks for what is bad.
     std::function<Lsn()> last_write;                               // Zero until there is one.
     std::function<std::optional<Cover::Part>(const Extent&)> first_in_journal;

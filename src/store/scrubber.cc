@@ -143,6 +143,7 @@ std::shared_ptr<Volume> Scrubber::choose() {
     if (volume->take_suspicion()) hurried_[volume->serial()] = blocks_to_hold(volume->size());
     if (failed_.contains(volume->serial())) continue;
     const pb::Checksums record = volume->record();
+    if (record.has_unknown() && volume->is_adopted() && hooks_.awaits_unjudged_replay()) continue;
     const Nanos age = age_of(record, env_.clock.wall());
     if (hurried_.contains(volume->serial())) {
       turns[id] = volume;

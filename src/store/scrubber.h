@@ -12,6 +12,8 @@ class Scrubber {
  public:
   struct Hooks {
     std::function<bool()> has_replayed;  // All that the last crash interrupted is applied again.
+    // A checksum taken from an adopted file would now vouch for what may be a later write.
+    std::function<bool()> awaits_unjudged_replay;
     std::function<Lsn()> last_write;
     Callback<> on_step;
   };

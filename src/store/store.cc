@@ -35,7 +35,8 @@ class JournaledStore final : public Store, private Host {
         checkpointer_(env, *this, journal_, applier_, superblock_),
         truncator_({env_.loop, *this, superblock_, journal_, overlay_, applier_, checkpointer_}),
         blocks_(env, *this, options.folder, volumes_,
-                {[this, found = head()] { return applied() >= found && !applier_.has_staging(); },
+                {[this, found = head()] { return is_in_volumes(found); },
+                 [this] { return is_held_ || wary_until_; },
                  [this](const Extent& extent, Callback<Result<Bytes>> done) {
                    read(extent, std::move(done), OnBad::kMark);
                  },
@@ -148,7 +149,10 @@ class JournaledStore final : public Store, private Host {
     release_adopted_files();
   }
   bool holds_adopted_files() const override { return is_held_; }
-  void doubt_adopted_files() override { volumes_->doubt_adopted(superblock_.contents()); }
+  void doubt_adopted_files() override {
+    if (is_held_ && rule_holds("keep-strangers")) set_wary_until(head());
+    volumes_->doubt_adopted(superblock_.contents());
+  }
 
   bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const override {
     return !is_halted_ && journal_.has_room(payload_bytes, records);
@@ -341,9 +345,11 @@ class JournaledStore final : public Store, private Host {
     }
   }
 
+  bool is_in_volumes(Lsn end) const { return applied() >= end && !applier_.has_staging(); }
+
   bool has_replayed(Lsn end) const {
     auto has_pieces = [](const auto& entry) { return entry.second->has_pieces(); };
-    return imaged() >= end && std::ranges::none_of(volumes_->table(), has_pieces);
+    return is_in_volumes(end) && std::ranges::none_of(volumes_->table(), has_pieces);
   }
 
   Lsn append_change(RecordKind kind, const Extent& extent, Payload payload) {

@@ -68,6 +68,53 @@ TEST_F(OldFolder, KeepsLaterWritesFromAWaryReplay) {
   EXPECT_TRUE(read_file(kKept, 0, 2 * kBlockBytes) == later.substr(0, 2 * kBlockBytes));
 }
 
+TEST_F(OldFolder, StaysWaryWhileTheLastRecordsAreBeingWritten) {
+  drain();
+  write(kArchive, 0, pattern(5, kBlockBytes));
+  sync();
+  machine.restart();
+  write_file(kFile, 0, later);
+  start_held();
+  store->set_events({.on_progress = [&] { store->come_to_rest(); }});  // It brings another turn.
+  store->release_adopted_files_warily();
+  drain();
+  EXPECT_TRUE(read_file(kKept, 0, kBlockBytes) == later.substr(0, kBlockBytes));
+}
+
+TEST_F(OldFolder, StaysWaryUntilItsStagingHasDrained) {
+  drain();
+  const Bytes mail = pattern(5, 640 * kKiB);
+  for (std::uint64_t at = 0; at < mail.size(); at += 64 * kKiB) {
+    write(kArchive, at, pattern(6, 64 * kKiB));
+  }
+  store->set_spill_limit(sync());
+  ASSERT_TRUE(wait_until([&] { return store->tail() == store->head(); }));
+  machine.restart();
+  write_file(kFile, 0, mail);
+  start_held();
+  store->release_adopted_files_warily();
+  drain();
+  EXPECT_TRUE(read_file(kKept, 0, mail.size()) == mail);
+}
+
+TEST_F(OldFolder, TakesNoChecksumFromALaterWriteBeforeItsReplay) {
+  const std::string file = "/found.raw";
+  CHECK(disk.open(file, env::OpenMode::kCreate));
+  write_file(file, 0, pattern(5, kMiB));
+  options.volumes.push_back({"found", kMiB, file});
+  restart();
+  write(volume_id("found"), kBlockBytes, pattern(6, kBlockBytes));
+  sync();
+  machine.restart();
+  write_file(file, kBlockBytes, later);
+  start_held();
+  store->release_adopted_files_warily();
+  drain();
+  EXPECT_TRUE(read_file("/shard/salvage/found.newer", kBlockBytes, kBlockBytes) ==
+              later.substr(0, kBlockBytes));
+  EXPECT_TRUE(wait_until([&] { return store->blocks().counts().unknown_bytes == 0; }));
+}
+
 // keep-strangers
 TEST_F(OldFolder, KeepsLaterWritesFromItsReplayFromNewWritesAndFromTheScrub) {
   machine.restart();
