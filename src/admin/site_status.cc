@@ -400,7 +400,13 @@ void set_outsiders_aside(const config::Config& config, const wire::SiteRecord& r
                     std::back_inserter(status.problems));
   for (const std::string& name : status.coverage.outside_shards) {
     const auto outsider = copies.extract(name);
-    if (!outsider || status.role != wire::Role::kStandby) continue;
+    if (!outsider) continue;
+    if (status.role == wire::Role::kSource) {  // It serves all the same.
+      for (const auto& [node, shard] : outsider.mapped()) {
+        if (takes_writes(*shard) && !shard->is_absent()) status.node_of_shard[name] = node;
+      }
+      continue;
+    }
     auto rank = [&](const Copy& copy) {
       const std::uint64_t image = copy.shard->image_cut();
       return std::tuple(image, image == 0 ? copy.shard->journaled_bytes() : 0,

@@ -5,6 +5,7 @@
 #include "restore/restoration.h"
 #include "simulator/tests/scenario.h"
 #include "simulator/way_back.h"
+#include "wire/members.h"
 
 namespace tidemark::rejoin {
 namespace {
@@ -201,6 +202,16 @@ TEST_F(CarryBack, SetsAsideWhatItReplaces) {
                              cluster.hosts().parts().at(shard + ".new"),
                              content) == older.at(shard));
   }
+}
+
+// As one is for a while after a restore.
+TEST_F(CarryBack, ReachesAShardThatIsOutsideTheCuts) {
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::dismiss(desk, "west", {std::to_underlying(wire::shard_id("s1"))},
+                           desk.look("west").epoch));
+  ASSERT_THAT(desk.look("west").coverage.outside_shards, testing::ElementsAre("s1"));
+  ASSERT_OK(carry());
+  EXPECT_EQ(attached(), "last");
 }
 
 TEST_F(CarryBack, GoesOnFromWhatHasCrossed) {
