@@ -30,6 +30,15 @@ void judge_certificates(const std::map<std::string, std::chrono::seconds>& left,
   }
 }
 
+// Its holder is already counted as silent, so what that bars is judged there.
+void add_refused_certificates(const std::map<std::string, std::chrono::seconds>& left,
+                              Fitness& fitness) {
+  Fitness refused{.certificate_time_left = fitness.certificate_time_left};
+  judge_certificates(left, refused);
+  fitness.certificate_time_left = refused.certificate_time_left;
+  fitness.problems.insert(fitness.problems.end(), refused.problems.begin(), refused.problems.end());
+}
+
 // A node that is cut off finds fault with a sound etcd, so the most favourable account counts.
 const proto::Fitness::Etcd* best_account_of_etcd(const Answers& answers) {
   auto faults = [](const proto::Fitness::Etcd& etcd) {
@@ -95,10 +104,16 @@ Fitness fitness_of(const std::string& site, const Answers& answers) {
   }
   const std::string etcd_name = "the etcd of " + site;
   const proto::Fitness::Etcd* etcd = best_account_of_etcd(answers);
+  std::map<std::string, std::chrono::seconds> refused;
+  for (const auto& [node, reason] : answers.silent) {
+    if (reason.contains("refused: certificate has expired")) refused[node] = 0s;
+  }
   if (etcd != nullptr && etcd->has_certificate_seconds_left()) {
-    certificates[etcd_name] = std::chrono::seconds(etcd->certificate_seconds_left());
+    const std::chrono::seconds left(etcd->certificate_seconds_left());
+    (left <= 0s && etcd->silent_members_size() > 0 ? refused : certificates)[etcd_name] = left;
   }
   judge_certificates(certificates, fitness);
+  add_refused_certificates(refused, fitness);
   if (etcd != nullptr) judge_etcd(etcd_name, *etcd, fitness);
   config_problems.append_to(fitness.problems);
   return fitness;

@@ -178,6 +178,19 @@ bool is_connected(const Answers& answers, const std::string& name) {
   });
 }
 
+// Whether the shard's node runs, though it is silent to the asker: TLS got as far as a certificate,
+// or the standby hears from it.
+bool may_serve_unheard(const Outlook& outlook, const std::string& name) {
+  const Answers& here = *outlook.seen.here.answers;
+  const auto place = outlook.shards.find(name);
+  if (place == outlook.shards.end() || is_spoken_of(here, name)) return false;
+  const auto silent = here.silent.find(place->second.node);
+  if (silent == here.silent.end()) return false;
+  return silent->second.contains("certificate") ||
+         (outlook.there && outlook.there->role == wire::Role::kStandby &&
+          is_connected(*outlook.seen.there.answers, name));
+}
+
 void doubt_service(const config::Config& config, const std::vector<std::string>& unknown_shards,
                    Outlook& outlook) {
   outlook.unconfirmed_databases = databases_with(config, volumes_of(config, unknown_shards));
@@ -203,7 +216,8 @@ void assess_service(const config::Config& config, Outlook& outlook) {
   std::vector<std::string> unknown;
   for (const std::string& name : all) {
     // From afar, a node's silence may be that of one route.
-    const bool is_known = !is_there || is_spoken_of(*outlook.seen.there.answers, name);
+    const bool is_known = is_there ? is_spoken_of(*outlook.seen.there.answers, name)
+                                   : !may_serve_unheard(outlook, name);
     if (!source.serving_shards.contains(name)) (is_known ? idle : unknown).push_back(name);
   }
   std::set<std::string> unserved = volumes_of(config, idle);
@@ -219,7 +233,9 @@ void assess_service(const config::Config& config, Outlook& outlook) {
   unserved.merge(parted_volumes(config, source.epoch));
   outlook.databases = databases_with(config, volumes_of(config, all)).size();
   outlook.unserved_databases = databases_with(config, unserved);
-  if (is_there) return doubt_service(config, unknown, outlook);
+  doubt_service(config, unknown, outlook);
+  if (is_there) return;
+  for (const std::string& name : unknown) outlook.shards.at(name).may_serve = true;
   const bool has_rejoined =
       outlook.there && answers(*outlook.there) && outlook.there->role == wire::Role::kStandby;
   outlook.has_no_standby = here.epoch.number() > 1 && !here.lag && !has_rejoined &&
@@ -227,12 +243,15 @@ void assess_service(const config::Config& config, Outlook& outlook) {
 }
 
 std::string describe_service(const Outlook& outlook) {
-  if (outlook.unserved_databases.empty()) {
+  const std::vector<std::string>& unserved = outlook.unserved_databases;
+  const std::vector<std::string>& unconfirmed = outlook.unconfirmed_databases;
+  if (unserved.empty() && unconfirmed.empty()) {
     return fmt::format("serves all {} databases", outlook.databases);
   }
-  return fmt::format("serves {} of {} databases, but NOT {}",
-                     outlook.databases - outlook.unserved_databases.size(), outlook.databases,
-                     name_a_few(outlook.unserved_databases));
+  return fmt::format("serves {} of {} databases{}{}",
+                     outlook.databases - unserved.size() - unconfirmed.size(), outlook.databases,
+                     unserved.empty() ? "" : ", but NOT " + name_a_few(unserved),
+                     unconfirmed.empty() ? "" : ", and perhaps " + name_a_few(unconfirmed));
 }
 
 // The other site, if it has been promoted and this one has not heard.

@@ -49,6 +49,9 @@ struct Outlook {
   std::vector<std::string> left_behind() const {
     return here.newest ? here.newest->left_behind : std::vector<std::string>{};
   }
+  bool is_service_unknown() const {
+    return unserved_databases.empty() && !unconfirmed_databases.empty();
+  }
   bool is_behind() const {
     return here.state == State::kCatchingUp || here.state == State::kCopying;
   }

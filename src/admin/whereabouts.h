@@ -11,6 +11,7 @@ struct Whereabouts {
   std::string local_copy;  // Empty if it has none.
   std::set<std::string> databases;
   bool is_serving = false;  // All its volumes, as far as a handover goes.
+  bool may_serve = false;   // Its node runs, but could not be asked.
   bool is_handing_over = false;
   // Why it could not be handed over now, or what its handover waits for. Empty if nothing.
   std::string obstacle;

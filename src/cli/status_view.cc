@@ -126,7 +126,7 @@ Json shards_of(const admin::Outlook& outlook) {
     shards[shard] = {{"node", place.node},
                      {"home", place.home},
                      {"databases", place.databases},
-                     {"serving", place.is_serving},
+                     {"serving", place.may_serve ? Json() : Json(place.is_serving)},
                      {"can_hand_over", place.can_hand_over()},
                      {"handing_over", place.is_handing_over},
                      {"obstacle", or_null(place.any_obstacle())}};
@@ -159,9 +159,7 @@ constexpr std::array kFromTheNodes{
     "certificate_seconds_left"};
 
 Json unserved_databases_of(const admin::Outlook& outlook) {
-  const bool is_unknown =
-      outlook.unserved_databases.empty() && !outlook.unconfirmed_databases.empty();
-  return is_unknown ? Json() : Json(outlook.unserved_databases);
+  return outlook.is_service_unknown() ? Json() : Json(outlook.unserved_databases);
 }
 
 }  // namespace
@@ -224,7 +222,7 @@ std::string prospects_as_text(const admin::Outlook& outlook, bool shows_all) {
   if (outlook.bandwidth_cap) text += row("link", describe_link(outlook));
   if (outlook.there) text += row("other site", describe_other_site(*outlook.there));
   if (outlook.here.state == admin::State::kUnreachable) return text;
-  if (outlook.here.role == wire::Role::kStandby && outlook.may_be_down &&
+  if (outlook.here.role != wire::Role::kDeposed && outlook.may_be_down &&
       !outlook.unconfirmed_databases.empty()) {
     text += row("may be down", admin::name_a_few(outlook.unconfirmed_databases));
   }
@@ -253,6 +251,7 @@ Json status_as_json(const admin::Outlook& outlook, const admin::Verdict& verdict
     codes.push_back(to_string(problem.code));
   }
   Json json = standing_of(status);
+  if (status.role == wire::Role::kSource && outlook.is_service_unknown()) json["serving"] = nullptr;
   json.update(
       {{"committed_cut", status.committed_cut},
        {"lag_seconds", or_null(status.lag)},

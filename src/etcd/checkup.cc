@@ -56,8 +56,9 @@ void Checkup::on_reply(Member& member, const Result<std::string>& reply) {
     found_.is_out_of_space |= own.is_out_of_space;
     if (!own.has_majority) leaderless_.push_back(format_address(member.address));
     member.has_answered = true;
-    const std::chrono::seconds left = member.connection->certificate_time_left();
-    found_.certificate_time_left = std::min(found_.certificate_time_left.value_or(left), left);
+  }
+  if (const auto left = member.connection->certificate_time_left()) {
+    found_.certificate_time_left = std::min(found_.certificate_time_left.value_or(*left), *left);
   }
   if (--awaited_ == 0) finish();
 }

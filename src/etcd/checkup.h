@@ -15,7 +15,7 @@ struct Condition {
   std::vector<std::string> silent_members;  // Their addresses.
   bool has_majority = false;
   bool is_out_of_space = false;
-  std::optional<std::chrono::seconds> certificate_time_left;  // The least of those that answer.
+  std::optional<std::chrono::seconds> certificate_time_left;  // The least that a member showed.
 
   // Why it takes no writes, and the way back. Empty if it does.
   std::string obstacle() const;

@@ -60,8 +60,12 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
 
   bool may_have_sent() const { return may_have_sent_; }
 
-  std::chrono::seconds certificate_time_left() {
-    return pki::time_left(*SSL_get0_peer_certificate(tls_->native_handle()));
+  std::optional<std::chrono::seconds> certificate_time_left() {
+    if (!tls_) return std::nullopt;
+    const SSL* ssl = tls_->native_handle();
+    if (SSL_get_verify_result(ssl) == X509_V_ERR_CERT_HAS_EXPIRED) return 0s;
+    const X509* certificate = SSL_get0_peer_certificate(ssl);
+    return certificate != nullptr ? std::optional(pki::time_left(*certificate)) : std::nullopt;
   }
 
   bool keep_handshake() {
@@ -187,7 +191,7 @@ void Connection::redirect(Callback<Result<std::string>> done) {
 
 bool Connection::keep_handshake() { return exchange_->keep_handshake(); }
 
-std::chrono::seconds Connection::certificate_time_left() const {
+std::optional<std::chrono::seconds> Connection::certificate_time_left() const {
   return exchange_->certificate_time_left();
 }
 

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "base/callback.h"
@@ -35,8 +36,8 @@ class Connection {
   // If the TLS handshake is under way, drops the request and lets the handshake go on for the next
   // post(). False if the connection is of no further use.
   bool keep_handshake();
-  // Of the member's certificate. Only after a reply.
-  std::chrono::seconds certificate_time_left() const;
+  // Of the member's certificate. Zero if it was refused as expired, and none if none was accepted.
+  std::optional<std::chrono::seconds> certificate_time_left() const;
 
  private:
   class Exchange;

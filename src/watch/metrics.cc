@@ -195,7 +195,7 @@ void add_site(Sheet& sheet, const config::Config& config, const admin::Outlook& 
     sheet.add("site_promotable", "Whether the standby can be promoted now. Absent if unknown.",
               site.promotable());
   }
-  if (site.role == wire::Role::kSource) {
+  if (site.role == wire::Role::kSource && !outlook.is_service_unknown()) {
     sheet.add("site_unserved_databases", "Databases that do not take writes on every volume.",
               outlook.unserved_databases.size());
   }

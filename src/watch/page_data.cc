@@ -74,7 +74,7 @@ Json shards_of(const admin::Outlook& outlook) {
                       {"node", place.node},
                       {"home", place.home},
                       {"databases", place.databases},
-                      {"serving", place.is_serving},
+                      {"serving", place.may_serve ? Json() : Json(place.is_serving)},
                       {"handover", place.describe_handover()}});
   }
   return shards;

@@ -58,5 +58,16 @@ TEST(SiteStatus, AShardGoesToItsHomeUnlessOnlyThatDiskHangs) {
   EXPECT_EQ(owner(true, true), "west-1");
 }
 
+TEST(Fitness, AnEtcdMemberThatIsRefusedAsExpiredIsAProblemAndNoObstacle) {
+  Answers answers;
+  proto::Fitness::Etcd& etcd = *answers.nodes["west-0"].mutable_fitness()->mutable_etcd();
+  etcd.set_certificate_seconds_left(0);
+  etcd.add_silent_members("west-1:7401");
+  const Fitness fitness = fitness_of("west", answers);
+  EXPECT_EQ(fitness.obstacle, "");
+  EXPECT_EQ(fitness.certificate_time_left, 0s);
+  EXPECT_TRUE(fitness.problems.at(0).text.contains("has expired"));
+}
+
 }  // namespace
 }  // namespace tidemark::admin

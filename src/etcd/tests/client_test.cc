@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/check.h"
+#include "etcd/checkup.h"
 #include "etcd/members.h"
 #include "etcd/tests/real_etcd.h"
 #include "pki/issue.h"
@@ -246,6 +247,21 @@ TEST_F(EtcdClient, RefusesAMemberWhoseCertificateNamesAnotherHost) {
     error = entry.error().message;
   }
   EXPECT_THAT(error, HasSubstr("certificate verify failed"));
+}
+
+TEST_F(EtcdClient, ACheckupCountsACertificateThatHasExpired) {
+  start(1);
+  const config::Config& config = cluster_->config();
+  const auto& members = config.sites.at("a").etcd;
+  ASSERT_TRUE(pki::issue(config.tls_dir, {"mail", "etcd", pki::Role::kEtcd, {members[0].host}},
+                         std::chrono::days(-1)));
+  Checkup checkup(io_, members, {config.tls_dir, "a1"});
+  Condition found;
+  for (int tries = 0; tries < 10 && !found.certificate_time_left; ++tries) {
+    found = await<Condition>([&](auto done) { checkup.run(done); }).value();
+  }
+  EXPECT_EQ(found.silent_members.size(), 1);
+  EXPECT_EQ(found.certificate_time_left, 0s);
 }
 
 TEST_F(EtcdClient, IsRefusedWithAStrangersCertificateUntilItIsReplaced) {

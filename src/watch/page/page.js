@@ -94,7 +94,8 @@ function drawSite(site) {
 
 function drawShard(shard) {
   const node = shard.node === shard.home ? shard.node : `${shard.node}, in place of ${shard.home}`;
-  const cells = [shard.databases.join(', '), shard.serving ? node : `NOT served: ${node}`,
+  const doubt = shard.serving === null ? 'unknown' : 'NOT served';
+  const cells = [shard.databases.join(', '), shard.serving ? node : `${doubt}: ${node}`,
                  `${shard.name} ${shard.handover}`];
   return element('tr', {}, ...cells.map((text) => element('td', {}, text)));
 }
