@@ -10,6 +10,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. The commands only take the operator's word that it is off. | `test_a_removed_host_that_is_cut_off_takes_no_write` |
 | K16 | [Another group's folder](shard-of-another-group-is-promoted.md) still passes if it was copied in before the upgrade, or while etcd is silent or empty. The other copy keeps the group's data. | `test_a_trials_folder_is_not_taken_beside_an_empty_etcd` |
+| N133 | A block that a client writes in part escapes the comparison after `trust-volume`, so a move or a failover can serve the wrong version. | None |
 | K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. A fix barred ordinary failovers, and was undone. | `test_a_promotion_is_not_repeated_on_a_backup_of_etcd` |
 | K5 | If etcd is put back twice, so that it [forgets a handover](forgotten-handover-and-a-changed-heir.md) and then that the old owner served again, the heir serves without those later writes. They are set aside. | `test_an_heir_that_slept_loses_no_write`, `AConfirmedHeirDoesNotServeWithoutTheOldOwnersLaterWrites` |
 | K20 | Two nodes answer for a shard that [went alone unseen](forgotten-going-alone.md), if etcd is then put back while it reaches neither a peer nor the standby. By reading, a cut then also passes its writes on [a stale seal](r04b-seal-broken-unseen.md). | `test_a_shard_that_went_alone_unseen_is_not_handed_over`, `test_no_cut_passes_a_seal_that_was_broken_unseen` |
@@ -33,7 +34,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. | None |
 | N63 | A point still passes for whole [though it lacks a volume that 0.2.0 removed](point-lacks-a-removed-volume.md), if that went with its whole shard or was not named after its database. The points of a backlog that waited during a reload go by the new `database` keys. | None |
 | N71 | By reading, `restore` may take a standby copy that [`trust-volume`](trusted-volume-goes-back-at-a-move.md) has left uncompared. | None |
-| N130 | Once, the replay of an old folder that nobody could judge [overwrote a block of an adopted file](replay-misses-a-block.md) that its salvage file then lacked. | None but `test_an_old_folder_that_nobody_can_judge…`, which is not marked |
 | N114 | [Two seeds](seeds-from-93000001.md) failed beside a rollback: 93000075 `--with moves`, and 1044 `--with rollback remove-host add-host`. By reading, the oracle is wrong in both, which is not confirmed. Seed 1054 with the latter never ends. | None: seeds move with the code |
 | K23 | [A repair by `verify`](repair-changes-snapshots.md) changes existing snapshots. A fix let a rollback bring the damage back, and was undone. | `test_a_repair_changes_no_snapshot` |
 
@@ -43,7 +43,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | K24 | `verify` needs a standby, so before a rejoin a promoted site's [second copies](local-copies-go-unchecked.md) are only scrubbed. | `test_verify_compares_a_promoted_sites_second_copies` |
 | K21 | [A lone host that was frozen](r04c-frozen-lone-host.md) understates the lag. | `test_a_frozen_lone_host_understates_no_lag` |
-| N128 | Seen once each: with a node's certificate expired, `status` calls a database unserved that takes writes. Once an etcd member's has expired, `CertificatesExpire` clears. | None |
+| N134 | Two standby nodes that each freeze once in an outage understate the lag. | None |
 | N116 | [The `limit` of 0.2.0](n51-n57-limit-lives-only-in-etcd.md) exits 0 against upgraded nodes, and does nothing. | `test_an_old_limit_works_or_fails` |
 
 ## Security
@@ -85,6 +85,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N127 | A reload that races a switchover can end that with writes stopped, and hang. Running both again mends it. Seen three times, and not traced. | None |
 | K41 | `promote` can choose [a copy whose device hangs](promote-picks-hung-volumes.md) while nothing is to be written to it. | `test_no_shard_is_promoted_on_an_idle_device_that_hangs` |
 | K45 | By reading, `restore` gives up if [commits keep moving](g10-restore-under-moving-cuts.md). In the simulator, that of a detached shard can wait 30 s in vain. | None |
+| N132 | For a few seconds after a host hangs, `reload` says that it runs, and asks for `--yes` to give it a new address. | None |
 
 ## The recovery point stands still
 
