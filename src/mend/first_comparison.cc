@@ -7,6 +7,7 @@
 #include "ship/layout.h"
 #include "ship/original.h"
 #include "store/blocks.h"
+#include "store/extent_map.h"
 
 namespace tidemark::mend {
 namespace {
@@ -33,6 +34,19 @@ const ship::proto::Volume* volume_at(const ship::proto::Layout& layout,
     if (is_left && (first == nullptr || id < volume_id(first->name()))) first = &volume;
   }
   return first;
+}
+
+// A write to a part of a block leaves the rest as different as it was.
+bool differ_beside(std::span<const Extent> changed, const Extent& block, Bytes own,
+                   ByteView theirs) {
+  if (own.size() != theirs.size()) return true;
+  for (const Extent& change : changed) {
+    if (change.end() <= block.offset || block.end() <= change.offset) continue;
+    const Extent part = store::intersection(change, block);
+    const std::uint64_t at = part.offset - block.offset;
+    own.replace(at, part.length, theirs.substr(at, part.length));
+  }
+  return own != theirs;
 }
 
 }  // namespace
@@ -264,11 +278,21 @@ void FirstComparison::ask(bool only_sums) {
     }
     // By now the journal may have forgotten `since`, and so have every block count as changed.
     if (step_.since < copy_.store.tail()) return timer_->set(kPause);
-    copy_.drop_changed(step_.range, step_.own, step_.since);
+    note_changes();
     only_sums ? on_sums(*answer) : on_content(*answer);
   };
   peers_.ask(step_.unasked.back(), step_.range, std::move(request),
              step_lifetime_.guard(on_answer));
+}
+
+void FirstComparison::note_changes() {
+  step_.changed = copy_.store.changed_since(step_.range, step_.since);
+  for (std::size_t i = 0; i < step_.own.size(); ++i) {
+    auto covers = [block = block_of(step_.range, i)](const Extent& change) {
+      return change.offset <= block.offset && block.end() <= change.end();
+    };
+    if (std::ranges::any_of(step_.changed, covers)) step_.own[i].clear();
+  }
 }
 
 void FirstComparison::on_sums(const Line::Answer& answer) {
@@ -288,7 +312,8 @@ void FirstComparison::on_content(const Line::Answer& answer) {
   bool continues = false;
   for (std::size_t i = 0; i < theirs->size(); ++i) {
     const Bytes& own = step_.own[i];
-    const bool differs = !own.empty() && !(*theirs)[i].empty() && own != (*theirs)[i];
+    const bool differs = !own.empty() && !(*theirs)[i].empty() &&
+                         differ_beside(step_.changed, block_of(step_.range, i), own, (*theirs)[i]);
     if (!std::exchange(continues, differs) && differs) {
       for (const std::string& holder : {copy_.node, step_.unasked.back()}) {
         step_.disputed.push_back({step_.volume, block_of(step_.range, i).offset, holder});

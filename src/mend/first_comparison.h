@@ -31,6 +31,7 @@ class FirstComparison {
     Lsn since{};
     std::uint64_t epoch = 0;
     Row own;
+    std::vector<Extent> changed;  // After `since`, so no copy need agree there.
     std::vector<std::string> unasked;
     std::vector<history::Disputed> disputed;
   };
@@ -48,6 +49,7 @@ class FirstComparison {
   void begin_step();
   compare::Ask ask_of(const std::string& node, const Extent& rest);
   void ask(bool only_sums);
+  void note_changes();
   void on_sums(const Line::Answer& answer);
   void on_content(const Line::Answer& answer);
   void end_step();
