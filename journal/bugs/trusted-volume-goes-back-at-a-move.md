@@ -22,3 +22,14 @@ The copy now asks the source every 3 s, and forgets the trust once that has comp
 So the copy tells each new run of the source, which begins the comparison again. Until it has forgotten the trust, `status` lists it.
 
 **Tests.** `test_trusted_volumes.py`, `TrustedCopy.*`.
+
+## A restore took the uncompared copy (N71)
+
+**Found** by reading, and then shown in the simulator: the restored source served the trusted file, while the standby's other copy had the mail.
+
+**Cause.** Only `status` knew of the trust. A restore, a drill and the list of a snapshot's holders choose by the answers of the history service.
+
+**Fix.** That answer now tells of the trust, and each of the three prefers the other copy. As in a promotion, a trusted copy is still taken if only it has the last commit:
+the operator has vouched for it, and the comparison that follows sets any difference aside.
+
+**Tests.** `TrustedCopy.IsNotRestoredFromInPlaceOfTheOther`, which failed without the fix. The choices of a drill and of a snapshot's holder have no test of their own.

@@ -168,7 +168,7 @@ Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
   std::map<std::string, std::size_t> chosen;
   std::map<std::string, std::string> objections;
   auto merit = [&](const proto::State& state) {
-    return std::tuple(!state.disk_hangs(), -evicted_from(state, past),
+    return std::tuple(!state.disk_hangs(), -evicted_from(state, past), !state.follows_a_trust(),
                       attempts_ > 0 ? state.newest().number() : 0);
   };
   for (std::size_t i = 0; i < states_.size(); ++i) {

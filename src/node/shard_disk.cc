@@ -192,6 +192,7 @@ Status ShardDisk::adopt(Result<Opened> opened) {
       [this]() -> const auto& { return state_.layout(); },
       std::bind_front(&ShardDisk::has_other_file, this), keepers_);
   history_->drill_notes() = drill_notes_;
+  history_->set_follows_a_trust([this] { return mender_ && mender_->follows_a_trust(); });
   if (Status loaded = history_->load(std::move(opened->history)); !loaded) {
     history_.reset();
     mender_.reset();

@@ -15,9 +15,10 @@ class TrustedCopy : public CopiesRig {
     ASSERT_OK(write("east", "box", mail));
     run_for(10s);
   }
-  void trust_another_file_on(const std::string& node) {
+  void trust_another_file_on(const std::string& node) { trust_another_file_on(node, later); }
+  void trust_another_file_on(const std::string& node, const Bytes& content) {
     fake::Disk& disk = group.machine(node).disk();
-    ASSERT_OK(env::replace_file(disk, "/data/shards/s0/volumes/box", later));
+    ASSERT_OK(env::replace_file(disk, "/data/shards/s0/volumes/box", content));
     ASSERT_OK(env::replace_file(disk, "/data/shards/s0/trust-volume-box", ""));
     group.start(node);
   }
@@ -43,6 +44,44 @@ TEST_F(TrustedCopy, IsNotPromotedInPlaceOfTheOther) {
   run_for(2s);
   ASSERT_OK(group.fail_over());
   EXPECT_TRUE(read("west", "box") == mail);
+}
+
+TEST_F(TrustedCopy, IsNotRestoredFromInPlaceOfTheOther) {
+  group.stop("west-0");
+  trust_another_file_on("west-0");
+  run_for(2s);
+  for (const char* node : {"east-0", "east-1"}) empty_the_disk_of(node);
+  for (const char* node : {"east-0", "east-1"}) group.start(node);
+  run_for(10s);
+  ASSERT_OK(restore());
+  EXPECT_EQ(plan.shards.at(0).copy, "west-1");
+  EXPECT_TRUE(read("east", "box") == mail);
+}
+
+TEST_F(TrustedCopy, IsComparedInABlockOfWhichAClientKeepsWritingAPart) {
+  group.stop("west-0");
+  Bytes other = mail;
+  other[0] = '?';
+  trust_another_file_on("west-0", other);
+  const auto box = group.open("east", "box").value();
+  const Bytes sector = mail.substr(0, 512);
+  for (int write = 0; write < 10000; ++write) {
+    box->write(3584, sector, false, [](const Status&) {});
+    run_for(2ms);
+  }
+  EXPECT_THAT(error_of(group.switch_over("west")), HasSubstr("may differ"));
+}
+
+TEST_F(TrustedCopy, IsNotDisputedForTheWritesThatComeMeanwhile) {
+  group.stop("west-0");
+  trust_another_file_on("west-0", mail);
+  const auto box = group.open("east", "box").value();
+  for (int write = 0; write < 10000; ++write) {
+    box->write(3584, Bytes(1024, static_cast<char>(write)), false, [](const Status&) {});
+    run_for(2ms);
+  }
+  EXPECT_FALSE(group.machine("east-0").disk().list("/data/shards/s0/disputed"));
+  EXPECT_OK(group.switch_over("west"));
 }
 
 TEST_F(TrustedCopy, InheritsNothingFromTheOwnerOfALaterEpoch) {
