@@ -329,3 +329,14 @@ with small packets, so it drops those too once a connection is greeted. Its asse
 | `test_it_is_not_attached_though_that_release_has_deleted_its_undo` | The set-up repeats 0.2.0's `snapshot delete` until no snapshot is left. | That release can refuse just after a promotion. |
 
 Neither changes a check. Nobody but their author has read them.
+
+## More set-ups that raced
+
+No check, limit, load or seed changed.
+
+| Test | What changed | Why |
+|---|---|---|
+| Three in `test_restore.py` that begin with a site from a backup | The set-up is repeated if a node took the later config. | [It rightly may](bugs/set-ups-that-raced.md), and the checks need the old one. |
+| `test_backlog_and_half_filled_staging_open_whole` | The host is killed again if it left a cut half shipped. | [0.1.0 then stages nothing](bugs/set-ups-that-raced.md). |
+| `test_rejoin_sends_only_what_either_site_changed` | The link is cut once the source has heard of the last commit. | Otherwise it meets [N97](bugs/rejoin-resends-an-unheard-commit.md) by chance. That bug stays open, and its own test shows it every time. |
+| `test_durability.py`, `test_opening.py`, `test_lost_file_and_added_host.py` | Their waits for an export go on if the connection is refused. | By reading: libnbd's error ended the wait at its first try. A failed read is still a failure. |

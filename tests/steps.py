@@ -9,7 +9,7 @@ from typing import Any, Callable
 import nbd
 
 from deployment import Deployment
-from harness import Lab, run
+from harness import Lab, run, wait_until
 
 BLOCK, MIB = 4096, 1 << 20
 MAIL = b"mail".ljust(BLOCK)
@@ -66,6 +66,16 @@ def comes_true(condition: Callable[[], object], seconds: float) -> bool:
             return True
         time.sleep(0.2)
     return False
+
+
+def await_volume(group: Lab | Deployment, site: str, volume: str) -> nbd.NBD:
+    """Connects to one that may be unlisted or refused for now, as while its shard starts."""
+    def connect() -> nbd.NBD:
+        try:
+            return group.connect(site, volume)
+        except (KeyError, nbd.Error) as error:
+            raise AssertionError(error) from error
+    return wait_until(connect, f"{site} to serve {volume}")
 
 
 def is_served_by(lab: Lab, node: str) -> bool:

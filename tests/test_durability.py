@@ -9,10 +9,11 @@ import pytest
 
 from harness import BIN, wait_until
 from harness.programs import words
+from steps import await_volume
 
 
 def read_back(lab, volume, length):
-    return wait_until(lambda: lab.connect("east", volume).pread(length, 0), "the east to serve")
+    return await_volume(lab, "east", volume).pread(length, 0)
 
 
 @pytest.mark.parametrize("file_system", ["ext4", "xfs"])

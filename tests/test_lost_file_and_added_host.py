@@ -4,6 +4,7 @@ import shutil
 
 from deployment import Deployment
 from harness import BIN, run, wait_until
+from steps import await_volume
 
 
 def add_a_source_host(group: Deployment) -> None:
@@ -26,7 +27,7 @@ def test_a_lost_file_is_filled_again(group: Deployment) -> None:
     group.init(log_size="4MiB", data_size="4MiB", source_copies=1)
     group.start()
     add_a_source_host(group)
-    wait_until(lambda: group.connect("east", "db001.data"), "exports").pwrite(b"mail", 0)
+    await_volume(group, "east", "db001.data").pwrite(b"mail", 0)
     group.wait_until_replicated()
     wait_until(lambda: group.tidemark("status", "--check", site="west"), "all to be well", 60)
     group.processes["east-1"].terminate()
@@ -34,4 +35,4 @@ def test_a_lost_file_is_filled_again(group: Deployment) -> None:
     (group.scratch / "data/east-1/shards/shard-1/volumes/db001.data").unlink()
     group.start_node("east-1")
     wait_until(lambda: group.tidemark("status", "--check", site="west"), "it to be filled", 60)
-    assert wait_until(lambda: group.connect("east", "db001.data"), "exports").pread(4, 0) == b"mail"
+    assert await_volume(group, "east", "db001.data").pread(4, 0) == b"mail"

@@ -5,6 +5,7 @@ import os
 import signal
 
 from harness import BIN, wait_until
+from steps import await_volume
 
 
 def test_a_shard_that_hangs_in_opening_leaves_the_others_serving(lab):
@@ -34,4 +35,4 @@ def test_a_shard_that_hangs_in_opening_leaves_the_others_serving(lab):
         signal.signal(signal.SIGIO, former_handler)
 
     assert reload.wait() == 0, lab.log("reload")
-    wait_until(lambda: lab.connect("east", "new.log"), "the new shard to serve")
+    await_volume(lab, "east", "new.log")

@@ -14,6 +14,7 @@ import pytest
 
 from drills import connect, next_point, start_drill
 from harness import BIN, run, wait_until
+from steps import comes_true
 
 RELEASED = BIN.parent / "release-0.1.0" / "bin" / "tidemark"
 NODES = [f"{site}-{index}" for site in ("west", "east") for index in range(3)]
@@ -154,14 +155,26 @@ def test_backlog_and_half_filled_staging_open_whole(old, link_returns):
     old.add_setting("replication", 'mirrors = "off"')
     old.start()
     fill(old, "east", 1)
-    old.wait_until_replicated()
-    old.processes["east-2"].kill()  # No cut completes, so what follows can only be staged.
 
     def is_staging():
         return any(int(shard["staged_bytes"]) for shard in old.shards("west"))
 
     def has_shipped():
         return not any(int(shard["backlog_bytes"]) for shard in old.shards("east"))
+
+    def loses_a_host_between_cuts():
+        """A copy stages nothing behind a cut that it has and that may yet be committed."""
+        old.wait_until_replicated()
+        old.processes["east-2"].kill()  # No cut completes, so what follows can only be staged.
+        old.processes["east-2"].wait()
+        # This changes nothing, and crosses after every cut that was completed.
+        old.connect("east", VOLUMES[0]).pwrite(content(VOLUMES[0], 1)[:512], 0)
+        wait_until(has_shipped, "the last cut to cross")
+        if comes_true(lambda: not any(shard["live_cuts"] for shard in old.shards("west")), 5):
+            return True
+        old.start_node("east-2")
+        return False
+    wait_until(loses_a_host_between_cuts, "east-2 to leave no cut half shipped")
     # What overflows the source's journal would wait there for a cut.
     first, step = old.connect("east", VOLUMES[0]), SIZE // 32
     for offset in itertools.takewhile(lambda _: not is_staging(), range(0, SIZE, step)):

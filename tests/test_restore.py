@@ -127,6 +127,18 @@ def test_an_interrupted_restore_serves_nothing_and_keeps_what_it_moved(lab):
     assert all(volume.pread(len(data), at) == data for at in range(0, 128 * MIB, len(data)))
 
 
+def comes_back_on_its_old_config(lab):
+    """A node that hears of the later config before the later epoch rightly takes that config."""
+    lab.roll_back("east")
+    begins = {node: len(lab.log(node)) for node in ("east-0", "east-1")}
+    lab.start("east")
+
+    def logs():
+        return [lab.log(node)[begin:] for node, begin in begins.items()]
+    wait_until(lambda: all("epoch 3: site east" in log for log in logs()), "the later epoch")
+    return not any("runs on the group's config 2" in log for log in logs())
+
+
 def roll_back_to_before_a_volume_came(lab):
     """Gives the config of that time."""
     lab.up(volume_size="4MiB")
@@ -141,8 +153,7 @@ def roll_back_to_before_a_volume_came(lab):
         lab.wait_for_status(standby, unprotected_volumes=[], state="streaming")
         lab.tidemark("switchover", site=standby, yes=True)
     lab.wait_until_replicated()
-    lab.roll_back("east")
-    lab.start("east")
+    wait_until(lambda: comes_back_on_its_old_config(lab), "a start on the old config", 180)
     wait_until(lambda: "`tidemark restore`" in str(lab.status("east")["problems"]), "a verdict")
     return old
 

@@ -1,6 +1,7 @@
 """Salvage, rejoin and switchover, on real processes."""
 
 import json
+import math
 import os
 import random
 import shutil
@@ -124,7 +125,11 @@ def test_rejoin_sends_only_what_either_site_changed(lab, journal_size):
     lab.up(journal_size=journal_size, split=True)
     fresh = {"content": "encrypted", "no_overwrite": True, "json": True}
     lab.load(rate="8MB/s", duration="3s", **fresh)
+    ended = time.monotonic()
     lab.wait_until_replicated()
+    # known_bugs/test_open_rejoin.py has a link that fails before this.
+    wait_until(lambda: time.monotonic() - ended > (lab.status("east")["lag_seconds"] or math.inf),
+               "the source to hear of that commit")
     lab.link("down")
     changed = json.loads(lab.load(after=lab.record, rate="2MB/s", duration="2s", **fresh).stdout)
     depose_east(lab)

@@ -9,8 +9,8 @@ At load averages of 130 and more, where one sync could take seconds. Each was tr
 | `test_no_cut_passes_on_a_seal…` | It took an exposure in the status for a shard that serves. | It waits for the export. |
 | `test_cuts_commit_past_a_sick_node[hung…]` | A standby's disk was really slow, so it sent the stream to its partner. For that a hung shard needs a stand-in, which the test forbade. | It excuses a stand-in only after such a refusal of that shard. |
 | `test_logs_warn_of_an_outage_but_not_of_a_start` | A standby's shard took 8 s to start, and the warning was true. | Nothing. |
-| `test_a_database_is_carried_back_to_a_site…` | `rejoin` found no ready node for the shard in one site, and asked to be run again. The logs do not say which site, or why. | Open. |
-| `test_backlog_and_half_filled_staging_open_whole` | Release 0.1.0 did not ship a write of the set-up. The guess, that slow syncs of the volume had made its journal overflow, did not hold with 3 s added to each. | Open. |
+| `test_a_database_is_carried_back_to_a_site…` | `rejoin` found no ready node for the shard in one site, and asked to be run again. The logs do not say which site, or why. | [Mended](carry-back-misses-an-outsider.md). |
+| `test_backlog_and_half_filled_staging_open_whole` | Release 0.1.0 did not ship a write of the set-up. The guess, that slow syncs of the volume had made its journal overflow, did not hold with 3 s added to each. | [Traced](set-ups-that-raced.md). |
 
 ## Chaos beside a benchmark
 
