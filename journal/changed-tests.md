@@ -332,7 +332,7 @@ Neither changes a check. Nobody but their author has read them.
 
 ## More set-ups that raced
 
-No check, limit, load or seed changed.
+No check, limit, load or seed changed. The lead, who did not write these, has read each, and found the checks as strict as before.
 
 | Test | What changed | Why |
 |---|---|---|

@@ -10,7 +10,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. The commands only take the operator's word that it is off. | `test_a_removed_host_that_is_cut_off_takes_no_write` |
 | K16 | [Another group's folder](shard-of-another-group-is-promoted.md) still passes if it was copied in before the upgrade, or while etcd is silent or empty. The other copy keeps the group's data. | `test_a_trials_folder_is_not_taken_beside_an_empty_etcd` |
-| N133 | A block that a client writes in part escapes the comparison after `trust-volume`, so a move or a failover can serve the wrong version. | None |
 | K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. A fix barred ordinary failovers, and was undone. | `test_a_promotion_is_not_repeated_on_a_backup_of_etcd` |
 | K5 | If etcd is put back twice, so that it [forgets a handover](forgotten-handover-and-a-changed-heir.md) and then that the old owner served again, the heir serves without those later writes. They are set aside. | `test_an_heir_that_slept_loses_no_write`, `AConfirmedHeirDoesNotServeWithoutTheOldOwnersLaterWrites` |
 | K20 | Two nodes answer for a shard that [went alone unseen](forgotten-going-alone.md), if etcd is then put back while it reaches neither a peer nor the standby. By reading, a cut then also passes its writes on [a stale seal](r04b-seal-broken-unseen.md). | `test_a_shard_that_went_alone_unseen_is_not_handed_over`, `test_no_cut_passes_a_seal_that_was_broken_unseen` |
@@ -33,7 +32,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. On another build, seed 313 ended with unmended blocks after a file was swapped. None is traced. | None: seeds move with the code |
 | N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. | None |
 | N63 | A point still passes for whole [though it lacks a volume that 0.2.0 removed](point-lacks-a-removed-volume.md), if that went with its whole shard or was not named after its database. The points of a backlog that waited during a reload go by the new `database` keys. | None |
-| N71 | By reading, `restore` may take a standby copy that [`trust-volume`](trusted-volume-goes-back-at-a-move.md) has left uncompared. | None |
 | N114 | [Two seeds](seeds-from-93000001.md) failed beside a rollback: 93000075 `--with moves`, and 1044 `--with rollback remove-host add-host`. By reading, the oracle is wrong in both, which is not confirmed. Seed 1054 with the latter never ends. | None: seeds move with the code |
 | K23 | [A repair by `verify`](repair-changes-snapshots.md) changes existing snapshots. A fix let a rollback bring the damage back, and was undone. | `test_a_repair_changes_no_snapshot` |
 
@@ -123,6 +121,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K67 | Ten of [20,000 seeds](seeds-from-71000001.md) failed by the simulator's own faults, and no sweep of that size has run since. Seeds 128, 9000818 and 5005495 moved before their cause was confirmed. The simulated operator does not take three ways out that the product names. |
 | K68 | `test_move.py` runs on an ext4 whose device is in memory, since 4 of 6 runs failed on a disk that other labs stalled. |
 | K72 | [Looser than they were](../changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. |
-| K71 | [On a crowded machine](tests-on-a-crowded-machine.md), these failed once each, and were not traced: `test_backlog_and_half_filled_staging_open_whole`, `test_a_database_is_carried_back_to_a_site…` and `test_a_half_restored_partner_stays_closed…`. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
+| K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. |
 | K74 | No tester has tried snapshots of volumes over 1 GiB, a history larger than memory, a scrub of days, or a restore with an older node. |
