@@ -35,6 +35,7 @@ stream of such writes would leave no cut at all. Making `NO_HOLE` one change: it
 (`test_cuts_go_on_while_a_large_write_waits_for_a_full_disk`).
 
 **A hole beside another's write (N117),** found by a reader of that change. Leaving out the whole step left up to 128 KiB unwritten. A step now ends where the other's bytes begin, and only those are left out:
-`NbdSession.NoHoleLeavesNoneBesideAnothersWrite`. Past 1,024 such places within one request, the smallest gaps between them are still left out.
+`NbdSession.NoHoleLeavesNoneBesideAnothersWrite`. Past 1,024 such places, the set of ranges took in its smallest gaps, which stayed holes. It is now a bit for each sector
+(`nbd/sectors`): at most 1 MiB for a request, and only once another connection writes into it. The widener writes all of a sector that is changed in part. Test: `NbdSession.NoHoleLeavesNoneBetweenThousands…`.
 
 **What is left.** On a full disk, a cut therefore still tears the request. If the node stops between the parts, the request fails and the source keeps those that it has, as a disk would. Later cuts copy that.

@@ -19,13 +19,6 @@ bool Ranges::overlaps(std::uint64_t offset, std::uint64_t length) const {
   return intersects(set_, Set::interval_type::right_open(offset, offset + length));
 }
 
-std::uint64_t Ranges::first_run(std::uint64_t offset, std::uint64_t length) const {
-  const auto next = set_.lower_bound(Set::interval_type::right_open(offset, offset + 1));
-  if (next == set_.end()) return length;
-  const std::uint64_t begin = boost::icl::first(*next);
-  return std::min(length, (begin > offset ? begin : boost::icl::last_next(*next)) - offset);
-}
-
 void Ranges::keep_bound() {
   if (set_.iterative_size() <= kMostRanges) return;
   const Set between = Set(hull(set_)) - set_;

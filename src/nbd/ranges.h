@@ -14,8 +14,6 @@ class Ranges {
   void add(const Ranges& others);
   bool empty() const { return set_.empty(); }
   bool overlaps(std::uint64_t offset, std::uint64_t length) const;
-  // How many of these bytes, from the first on, are all in the set or all outside it.
-  std::uint64_t first_run(std::uint64_t offset, std::uint64_t length) const;
 
  private:
   using Set = boost::icl::interval_set<std::uint64_t>;

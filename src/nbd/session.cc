@@ -200,9 +200,9 @@ Session::Step Session::step_fill(const Request& request) {
   }
   const std::uint64_t offset = request.offset + fill_->passed_on;
   if (fill_->is_zeroed) {
-    const Ranges& changed = traffic_->changed_in_fill.at(*user_).second;
+    const Sectors& changed = traffic_->changed_in_fill.at(*user_);
     length = static_cast<std::uint32_t>(changed.first_run(offset, length));
-    if (changed.overlaps(offset, length)) {
+    if (changed.contains(offset)) {
       fill_->passed_on += length;
       turn_cost_ += kRequestOverheadBytes;
       return std::nullopt;
@@ -219,7 +219,7 @@ Session::Step Session::step_fill(const Request& request) {
     self->settle();
   };
   if (!std::exchange(fill_->is_zeroed, true)) {
-    traffic_->changed_in_fill[*user_] = {request, {}};
+    traffic_->changed_in_fill.insert_or_assign(*user_, Sectors(request.offset, request.length));
     terms_.volume->zero(request.offset, request.length, fua, std::move(done));
     return std::nullopt;
   }
@@ -298,12 +298,8 @@ Status Session::take_place_in_order(const Request& request) {
           "one user: attach any reader to {}{}",
           terms_.name, kReadOnlySuffix);
     }
-    for (auto& [filler, fill] : traffic_->changed_in_fill) {
-      auto& [whole, changed] = fill;
-      if (filler != *user_ && request.offset < whole.offset + whole.length &&
-          whole.offset < request.offset + request.length) {
-        changed.add(request.offset, request.length);
-      }
+    for (auto& [filler, changed] : traffic_->changed_in_fill) {
+      if (filler != *user_) changed.add(request.offset, request.length);
     }
   }
   ++own_requests_;

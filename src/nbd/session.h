@@ -16,6 +16,7 @@
 #include "nbd/budget.h"
 #include "nbd/inbox.h"
 #include "nbd/request.h"
+#include "nbd/sectors.h"
 #include "nbd/sharing.h"
 #include "nbd/usage.h"
 #include "nbd/widener.h"
@@ -48,7 +49,7 @@ struct Commons {
     Sharing sharing;
     // For each session that is in a Fill: what others have changed of its range since it was
     // zeroed.
-    std::map<Sharing::UserId, std::pair<Request, Ranges>> changed_in_fill;
+    std::map<Sharing::UserId, Sectors> changed_in_fill;
     Lane writes;
     Lane reads;
     Usage usage;

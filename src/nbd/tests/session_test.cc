@@ -412,6 +412,22 @@ TEST_F(NbdSession, NoHoleLeavesNoneBesideAnothersWrite) {
   EXPECT_EQ(std::ranges::count(volume_.content, 'n'), 512);
 }
 
+TEST_F(NbdSession, NoHoleLeavesNoneBetweenThousandsOfAnothersWrites) {
+  constexpr std::uint64_t kWrites = 3000;
+  volume_.stalled = true;
+  FakeLink& filler = connect();
+  filler.exchange(request(kWriteZeroes, 0, kSize, command_flag::kNoHole));
+  volume_.stalled = false;
+  FakeLink& other = connect();
+  for (std::uint64_t i = 1; i <= kWrites; ++i) {
+    other.exchange(write_request(kSize - i * 1024, Bytes(512, 'n')));
+  }
+  volume_.end_stall();
+  EXPECT_EQ(filler.exchange(), simple_reply(0, 0));
+  EXPECT_EQ(volume_.written_since_zeroing, kSize);
+  EXPECT_EQ(std::ranges::count(volume_.content, 'n'), kWrites * 512);
+}
+
 TEST_F(NbdSession, TheReadOnlyNameChangesNothingAndEndsNobody) {
   is_tcp_ = true;
   FakeLink& engine = connect();
