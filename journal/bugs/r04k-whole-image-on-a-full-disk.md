@@ -32,13 +32,10 @@ A trim could pay for itself, if each slice were saved and then freed. But observ
 volume frees nothing on this disk. That was not built.
 
 **Trims** were measured only after their commit, so a large one left the whole image unpromotable. `WaitingTrims` now measures the data under each as it arrives, and the offer counts that.
-Its length would not do: `fstrim` over empty space would stall the newest image. After a restart with two images, it takes every hole in the newest content for a trim.
-A trim that was received before a restart with one image is still missed. The tests are `TwoImagesOnASmallDisk.ATrim*`.
+Its length would not do: `fstrim` over empty space would stall the newest image. After a restart it takes every hole in the newest content for a trim, until what it found in its journal is applied.
+At first it did so only with two images, though a host can be left behind later. The tests are `TwoImagesOnASmallDisk.ATrim*` and `NorIsOne…`.
 
-**Tried for the restart** (K49): `Keeper::follow` looks for earlier trims at every standby copy that has a commit, and not only with two images. That mended it in the simulator, where
-the trim came while the standby's etcd was down. It may shift every seed, and was left out because the simulator's whole suite had not been run on it.
-
-**Parted databases** are open too. To hold commits for them would stall the whole group for one withheld database, and `detach`, which is the way out of that stall, is what parts them.
+**Parted databases are still open** (K49). To hold commits for them too would stall the whole group for one withheld database, and `detach`, which is the way out of that stall, is what parts them.
 To refuse the promotion would keep the other shards down too. To give the parting up would lose the database's only whole image.
 
 **Cost.** With two images a backlog needs twice its size in free space, and one nearly full node stalls the newest image. The reserve holds the whole floor,

@@ -468,6 +468,20 @@ TEST_F(TwoImagesOnASmallDisk, ATrimOfMoreThanItCanSaveIsNotCommittedAlsoAfterARe
   expect_the_whole_image();
 }
 
+TEST_F(TwoImagesOnASmallDisk, NorIsOneThatCameBeforeARestartWithOneImage) {
+  leave_free(kBytes * 3 / 4);
+  cluster.run_for(500ms);  // The free space is sampled.
+  cluster.world().etcd("west").faults().down = true;
+  cluster.machine("east-1").power_cut();
+  cluster.traffic().client("east", "s0").zero({1, 0, kBytes}, false);
+  cluster.run_for(5s);
+  cluster.hosts().start("west-0");
+  cluster.world().etcd("west").faults().down = false;
+  cluster.run_for(20s);
+  lose_the_source();
+  expect_the_whole_image();
+}
+
 TEST_F(TwoImagesOnASmallDisk, ATrimOfHolesIsCommitted) {
   cluster.traffic().client("east", "s0").zero({1, 0, kBytes}, false);
   ASSERT_OK(cluster.catch_up());
