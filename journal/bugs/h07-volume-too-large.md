@@ -38,5 +38,16 @@ When a copy has a file for it, the first copy runs.
 
 **Left.** A *growth* that neither copy can follow still stops the shard. To go on would give up that database's only image at the standby, which nobody has asked for. Such a reload is refused unless both copies are away.
 
-A tester found that `restore` fails for such a shard, as it asks the standby for that volume too. No data is lost. To plan it at size 0 would have it zeroed, which must not happen to an adopted
-file that has survived, so that was not done in haste. `test_open_too_large.py` shows both. After a failover, `rejoin` is refused until there is room or the volume is given up.
+`test_open_too_large.py` shows it. After a failover, `rejoin` is refused until there is room or the volume is given up.
+
+## `restore` failed for such a shard (N129)
+
+**Found by** the tester of K50's fix. The command ended with "it has no such range", and the shard's other databases stayed down.
+
+**Cause.** It asked the standby for each volume of the config. A volume that the standby's config lacked failed in the same way.
+
+**Fix.** A volume of which the standby's image knows nothing is not pulled. It keeps what the node's disk holds, and is withheld as before.
+
+**Not chosen.** Planning it at size 0 would zero it, though an old disk or an adopted file may hold its only data.
+
+**Tests.** `ChangedVolumes.OneThatTheStandbyHasNoFileForHoldsNoRestoreUp`, and `test_a_shard_is_restored_without_its_too_large_volume`, which was a known bug's.

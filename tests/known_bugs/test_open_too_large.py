@@ -23,21 +23,3 @@ def test_a_growth_that_no_standby_can_follow_stalls_no_other_volume(lab: Lab) ->
         lab.start("west-0", "west-1")
         with promise():
             lab.wait_until_replicated(timeout=20)
-
-
-@shows("K50: `restore` fails for a shard that has a volume which no standby copy can hold.")
-def test_a_shard_is_restored_without_its_too_large_volume(lab: Lab) -> None:
-    lab.up(hosts=1, volume_size="32MiB", disks="ext4", disk_size="1GiB", no_start=True)
-    with tempfile.NamedTemporaryFile(dir="/dev/shm") as file:
-        with lab.config.open("a") as config:
-            config.write('\n[[shards.mbx000.volumes]]\nname = "large"\nsize = "16TiB"\n'
-                         f'paths = {{ east-0 = "{file.name}" }}\n')
-        lab.start("all")
-        lab.wait_until_replicated()
-        lab.command("wipe", "east-0")
-        lab.start("east-0")
-        wait_until(lambda: "its disk is old or empty" in lab.log("east-0"), "the loss to be seen")
-        done = lab.tidemark("restore", site="east", yes=True, check=False)
-        with promise():
-            assert "no such range" not in done.stdout + done.stderr
-        assert done.returncode == 0, done

@@ -127,6 +127,19 @@ TEST_F(ChangedVolumes, OneThatTheStandbysConfigLacksIsNotTakenForSound) {
   EXPECT_THAT(rig.plan().shards.at(0).withheld, ElementsAre("new"));
 }
 
+TEST_F(ChangedVolumes, OneThatTheStandbyHasNoFileForHoldsNoRestoreUp) {
+  const Bytes before = rig.served().value().at("s0.data");
+  config::Config file = cluster.config();
+  file.shards.at("s0").volumes.push_back({"new", 64 * kKiB, "new"});
+  cluster.machine("east-0").kill();
+  cluster.edit(std::move(file));
+  cluster.traffic().client("east", "new").stay_away();
+  lose_disk();
+  ASSERT_OK(rig.restore(true));
+  EXPECT_TRUE(rig.read("s0.data") == before);
+  EXPECT_FALSE(rig.hosts().node("east-0")->open("new"));
+}
+
 // compare-the-partner-too
 TEST_F(ChangedVolumes, OneThatNeverCameReachesTheSecondCopyAfterAComparison) {
   add_volume(64 * kKiB);
