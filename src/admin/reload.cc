@@ -567,10 +567,12 @@ class Reload {
         return entry.second.is_reloading() ||
                std::ranges::any_of(entry.second.shards(), is_about_to_open);
       };
-      return has_new_epoch || (std::ranges::none_of(answers.nodes, is_reloading) &&
-                               std::ranges::includes(held_up, starting_shards(answers, false)) &&
-                               status.is_promotable >= before.is_promotable &&
-                               status.is_serving >= before.is_serving);
+      // A switchover may have stopped the writes meanwhile, and only it can start them.
+      const bool is_up = status.is_serving || status.quiesced_shards > 0;
+      return has_new_epoch ||
+             (std::ranges::none_of(answers.nodes, is_reloading) &&
+              std::ranges::includes(held_up, starting_shards(answers, false)) &&
+              status.is_promotable >= before.is_promotable && is_up >= before.is_serving);
     }));
     return has_new_epoch ? overtaken() : Status{};
   }

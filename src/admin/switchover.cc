@@ -270,12 +270,14 @@ void Switchover::await_last_cut() {
 void Switchover::promote() {
   auto done = [this](const Result<wire::Epoch>& epoch) {
     if (epoch) return hand_over(*epoch);
-    // A volume that was added at the last moment cannot be copied while writes are stopped.
+    // A reload may have added a volume or moved a copy at the last moment. That must not leave the
+    // writes stopped.
     standby_.ask_afresh([this, why = epoch.error().message](const Answers& answers) {
       const SiteStatus standby = summarize(config_, site_, answers);
-      const bool awaits_a_copy = standby.role == wire::Role::kStandby && !is_overtaken_ &&
-                                 !answers.nodes.empty() && !has_every_volume(standby);
-      awaits_a_copy ? call_off(lacks_volumes(standby)) : give_up(why);
+      if (standby.role != wire::Role::kStandby || is_overtaken_ || answers.nodes.empty()) {
+        return give_up(why);
+      }
+      call_off(has_every_volume(standby) ? fail("{}", why) : lacks_volumes(standby));
     });
   };
   auto confirm = [this](const SiteStatus& standby) {
@@ -290,18 +292,26 @@ void Switchover::promote() {
 }
 
 void Switchover::check_swap(Callback<Status> done) {
-  auto ask_source = [this, done = std::move(done)](const Status& uncancelled) mutable {
+  auto withdraw = [this](const Status& why) {
+    promotion_.reset();
+    call_off(why);
+  };
+  auto ask_source = [=, this, done = std::move(done)](const Status& uncancelled) mutable {
     if (!uncancelled) return done(uncancelled);
-    source_.ask_afresh([this, done = std::move(done)](const Answers& answers) mutable {
+    source_.ask_afresh([=, this, done = std::move(done)](const Answers& answers) mutable {
       if (answers.highest.epoch().number() != epoch_.number()) return follow_later_epoch();
       if (ends_of_stopped_journals(answers, stop_) == stopped_at_) {
         return check_no_volume_was_added(
-            [this, done = std::move(done)](const Status& none) mutable {
-              none ? done({}) : give_up(none.error().message);
+            [withdraw, done = std::move(done)](const Status& none) mutable {
+              none ? done({}) : withdraw(none);
             });
       }
-      give_up(fmt::format("site {} cannot show that it has taken no write since it was drained{}",
-                          old_site_, causes_of(summarize(config_, old_site_, answers))));
+      const Status doubt =
+          fail("site {} cannot show that it has taken no write since it was drained{}", old_site_,
+               causes_of(summarize(config_, old_site_, answers)));
+      auto is_silent = [&](const std::string& node) { return !answers.nodes.contains(node); };
+      std::ranges::any_of(source_nodes_, is_silent) ? give_up(doubt.error().message)
+                                                    : withdraw(doubt);
     });
   };
   // A run that only finishes another has nothing to cancel, and its epoch of zero allows no swap.

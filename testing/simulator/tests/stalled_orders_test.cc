@@ -179,6 +179,7 @@ TEST_F(StalledSwitchover, DoesNotPromoteOverWritesThatAnotherRunHasStoppedAgain)
 
   EXPECT_THAT(error_after_waking(west), HasSubstr("has taken no write since"));
   EXPECT_EQ(cluster.oracle().epoch().number(), 1);
+  EXPECT_TRUE(cluster.fresh_status("east").is_serving);
 }
 
 // obey-only-as-planned
@@ -239,6 +240,35 @@ TEST_F(StalledSwitchover, ACancellationNamesAShardThatCannotStart) {
   admin::Switchover cancellation = make(west, "west");
   cancellation.cancel();
   EXPECT_THAT(await_error(), HasSubstr("tidemark confirm"));
+}
+
+TEST_F(StalledSwitchover, WhosePromotionFailsLeavesNoWritesStopped) {
+  int stops = 0;
+  admin::Switchover failing = make(west, "west", [&](const auto&, Callback<Status> done) {
+    if (++stops == 2) west.failing_reads = 4;  // As many as a promotion tries.
+    done({});
+  });
+  failing.run();
+  EXPECT_THAT(await_error(), HasSubstr("the etcd of site west does not answer"));
+  EXPECT_TRUE(cluster.fresh_status("east").is_serving);
+  EXPECT_OK(cluster.switch_over("west"));
+}
+
+TEST_F(StalledSwitchover, HoldsUpNoReloadThatBeganBeforeIt) {
+  config::Config file = cluster.config();
+  file.nodes.at("east-0").rack = file.nodes.at("west-0").rack = "a";
+  file.nodes.at("east-1").rack = file.nodes.at("west-1").rack = "b";
+  cluster.edit(file);
+  auto stop_writes = [&](const std::string& line) {
+    if (!line.ends_with("to site west.")) return;
+    admin::proto::Request order;
+    order.set_quiesce(true);
+    EXPECT_OK(cluster.desk().order("east", order));
+  };
+  admin::Desk desk(cluster.console("east").env(), cluster.config(), await_in(cluster.world()),
+                   stop_writes);
+  EXPECT_OK(cluster.hosts().reload(desk));
+  EXPECT_TRUE(cluster.fresh_status("east").is_quiesced);
 }
 
 }  // namespace
