@@ -9,9 +9,11 @@
 #include "admin/reload_turns.h"
 #include "admin/signed_epoch.h"
 #include "admin/snapshot_losses.h"
+#include "group/cut_off.h"
 #include "group/lines.h"
 #include "group/placement.h"
 #include "group/stays.h"
+#include "site/patience.h"
 #include "wire/etcd_stall.h"
 #include "wire/members.h"
 
@@ -24,6 +26,8 @@ using group::Replies;
 constexpr Nanos kPatience = 60s;
 constexpr Nanos kLevellingPatience = 1s;
 constexpr Nanos kPollInterval = 20ms;
+constexpr Nanos kTimeToMissANode = site::kLongestStall + 2s;
+constexpr Nanos kRehearsalInterval = 500ms;
 constexpr Nanos kReminderInterval = 3s;
 constexpr group::Lines::Patience kAnswerPatience{.in_all = 5s};
 
@@ -58,7 +62,7 @@ class Reload {
     TRY(unchanged(find_source()));
     env::Etcd& etcd = etcd_of(source_);
     TRY(unchanged(read_present(etcd)));
-    TRY(unchanged(rehearse()));
+    TRY(unchanged(rehearse_patiently()));
     TRY(unchanged(check_adopters()));
     TRY(unchanged(group::check_fits_etcd(next_edition())));
     TRY(unchanged(check_idle_shards_files(etcd)));
@@ -187,6 +191,20 @@ class Reload {
     });
     return holders >= std::min<std::ptrdiff_t>(2, std::ssize(held_)) ||
            group::check_warrant(desk_.env().network, edition).has_value();
+  }
+
+  // A host that has only just lost power still passes for running, and its replacement cuts nobody
+  // off.
+  Status rehearse_patiently() {
+    for (const Nanos deadline = desk_.now() + kTimeToMissANode;; desk_.sleep(kRehearsalInterval)) {
+      const bool is_last = options_.may_remove || desk_.now() >= deadline;
+      TRY(rehearse());
+      if (is_last) return {};
+      std::size_t doubts = 0;
+      for (const auto& [node, unused] : config_.nodes)
+        doubts += removals_.erase(group::cutting_off(node));
+      if (doubts == 0) return {};
+    }
   }
 
   Status rehearse() {

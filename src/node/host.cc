@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "config/change.h"
+#include "group/cut_off.h"
 #include "mirror/etcd_note.h"
 #include "node/config_checks.h"
 #include "node/local_copies.h"
@@ -154,8 +155,7 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
           "take your word that {} is off: if it is only out of reach, it may serve on", other));
     } else if (other != name() && next.config.nodes.at(other).address != entry.address &&
                node_->membership()->knows_to_be_running(other)) {
-      changes.add_removals(
-          fmt::format("cut off {}, which runs, until it is started at its new address", other));
+      changes.add_removals(group::cutting_off(other));
     }
   }
   add_copies_given_up(config_, next.config, node_->record(), changes);

@@ -326,6 +326,18 @@ TEST_P(Reload, ASwitchoverThatAnAddedVolumeOvertakesLetsWritesGoOn) {
   EXPECT_OK(group.await_protection());
 }
 
+TEST(ReplacedHost, ThatHasOnlyJustDiedGetsANewAddressUnasked) {
+  Group group(1);
+  ASSERT_OK(group.start_all());
+  // The command calls the new address, and gives up on that after a while.
+  group.world.network().block("console", "east-1");
+  const Nanos began = group.world.now();
+  group.look("east");
+  group.world.after(group.world.now() - began, [&] { group.machine("east-1").power_cut(); });
+  group.file.nodes.at("east-1").address.host = "replacement";
+  EXPECT_OK(group.reload());
+}
+
 TEST_P(Reload, ASwitchoverDoesNotPassOverAShardThatIsAddedWhileItDrains) {
   std::optional<Status> outcome;
   bool is_draining = false;
