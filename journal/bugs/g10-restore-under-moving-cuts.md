@@ -20,3 +20,6 @@ the volumes are those that were planned for. From the third try on, the pins ask
 
 **A like limit** (K45) ended a restore after four plans, though each had only passed over another shard's failed local copy. A host with five shards and one hung neighbour was enough.
 Such a plan no longer counts: `FailingLocalCopies.AreAllPassedOver`.
+
+**The wait of 30 s** shows in `TheRestoreOfADetachedShardAwaitsNoCut`, where the stand-in cannot ship. It was not shortened: where it could, it brought the detached shard back into the cuts
+with its last writes. So a shard's being detached does not show that the wait is in vain.

@@ -13,5 +13,7 @@ a node to which the shard is being handed.
 **Not chosen.** Letting the standby admit a node that has had a copy: the heir would stay on the old config, with no copy of its own.
 
 **Left.** By reading, a dead host's handover that falls due within that 0.4 s is not held back, and nor is a move just after such a reload was killed.
+A reload that changes racks is refused while a host is known to be away. But if the host dies just as the config is accepted, its copy moves and nobody serves the shard:
+`AHostThatDiesWithinAReloadThatMovesItsCopyIsHandedOver`. Holding the handover back would not help, as the new copy is empty. The old one would have to stay until the new one is current.
 
 **Test.** `HandoverFaults.AnOrderAndAReloadThatMovesTheCopyExcludeEachOther`.

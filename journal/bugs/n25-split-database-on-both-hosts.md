@@ -23,3 +23,5 @@ a shard that it does not export. Their devices are mapped, the target is not sta
 **Rejected.** Listing every database on two hosts: one that is laid out so is served over TCP. Promoting second copies to keep it together: clients would find other addresses than `exports` gave.
 
 **Test.** `test_a_database_that_no_host_claims_is_listed_as_unserved`.
+
+**Left.** The database stays parted: `AFailoverKeepsADatabaseOnOneHost`.

@@ -28,3 +28,8 @@ A reload that is killed closes them, so its config spreads as fast as before. Th
 
 A standby that took over 10 s was still overtaken (K64). `reload` now speaks on those channels every 3 s, and the ten polls count from its last word.
 So only one that is frozen loses its turn. Test: `Reload.TheSourceWaitsItsTurnForAsLongAsTheReloadIsAtWork`.
+
+## A refused name after a restore (K64)
+
+While an owner starts or is silent, `exports` takes its names from the standby. That learns the new names of a lossy restore only from the owner.
+`TheStandbyGivesNoNameThatARestoreHasEnded` shows the standby's part. The old name opens nothing. To give no name whenever an owner is silent would fail every client that waits for its host.

@@ -1,0 +1,141 @@
+// Open bugs that keep a database down, or a command waiting. See test_open_outages.py.
+#include "admin/detachment.h"
+#include "fake/strand.h"
+#include "group/edition.h"
+#include "group/placement.h"
+#include "restore/restoration.h"
+#include "simulator/tests/scenario.h"
+#include "wire/members.h"
+
+namespace tidemark::simulator {
+namespace {
+
+std::string owner_of(Cluster& cluster, const std::string& shard) {
+  const config::Config& config = cluster.config();
+  return group::Placement(config, cluster.oracle().epoch(), config.shards.at(shard)).owner();
+}
+
+// Unlike the cluster's, this goes on after answered writes were given up.
+void pass(Cluster& cluster, Nanos time) {
+  cluster.world().run_until([] { return false; }, time);
+}
+
+// `on_pulled` is called once all data has crossed.
+Status restore_east(Cluster& cluster, const std::function<void()>& on_pulled = [] {}) {
+  std::optional<Status> outcome;
+  const restore::Restoration restoration(
+      cluster.console("east").env(), cluster.config(), "east", 0,
+      {[](const auto&) { return Status{}; }, [&](Status status) { outcome = std::move(status); }});
+  const restore::Progress& progress = restoration.progress();
+  auto is_pulled = [&] {
+    return outcome || (progress.total_bytes != 0 && progress.passed_bytes == progress.total_bytes);
+  };
+  cluster.world().run_until(is_pulled, 2min);
+  on_pulled();
+  cluster.world().run_until([&] { return outcome.has_value(); }, 2min);
+  return outcome.value_or(fail("the restore does not end"));
+}
+
+void replace_disk(Cluster& cluster, const std::string& node) {
+  cluster.hosts().wipe(node);
+  cluster.hosts().start(node);
+  pass(cluster, 10s);
+}
+
+TEST(KnownBug, AFailoverKeepsADatabaseOnOneHost) {
+  config::Config config = config_of({.east_nodes = 1, .shards = 2});
+  config.shards.at("s0").volumes[1].database = config.shards.at("s1").volumes[0].database = "a";
+  Cluster cluster(1, config);
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  ASSERT_EQ(owner_of(cluster, "s0"), owner_of(cluster, "s1"));
+  cut_power(cluster, "east");
+  ASSERT_OK(cluster.promote("west"));
+  SCOPED_TRACE("the promise");
+  EXPECT_EQ(owner_of(cluster, "s0"), owner_of(cluster, "s1"));
+}
+
+TEST(KnownBug, AHostThatDiesWithinAReloadThatMovesItsCopyIsHandedOver) {
+  Cluster cluster(1, {.shards = 1, .source_copies = 2});
+  cluster.oracle().expect_handover(true);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(10s);
+  config::Config file = cluster.config();
+  for (const char* node : {"east-0", "east-1"}) file.nodes.at(node).rack = "a";
+  file.nodes.at("east-2").rack = "b";
+  cluster.edit(file);
+  bool has_died = false;
+  cluster.world().etcd("east").on_write([&](const std::string& key, const auto&) {
+    if (key != group::kKey || std::exchange(has_died, true)) return;
+    cluster.world().after(0ns, [&] { cluster.machine("east-0").power_cut(); });
+  });
+  admin::Desk desk = cluster.desk();
+  std::ignore = cluster.hosts().reload(desk);
+  ASSERT_TRUE(has_died);
+  cluster.run_for(30s);
+  SCOPED_TRACE("the promise");
+  EXPECT_TRUE(cluster.fresh_status("east").is_serving);
+}
+
+TEST(KnownBug, ASwitchoverChoosesNoCopyThatAReloadGivesUp) {
+  for (const Nanos delay : {50ms, 80ms, 120ms}) {
+    Cluster cluster(1, {.west_nodes = 4, .source_copies = 2});
+    ASSERT_OK(cluster.start(kLight));
+    cluster.run_for(3s);
+    cluster.oracle().expect_handover(true);
+    config::Config file = cluster.config();
+    for (auto& [name, node] : file.nodes) {
+      node.rack = name.ends_with('0') || name.ends_with('1') ? "a" : name.substr(5);
+    }
+    cluster.edit(file);
+    cluster.world().after(delay, [&] { cluster.console("west").begin_switchover(); });
+    admin::Desk desk = cluster.desk();
+    std::ignore = cluster.hosts().reload(desk);
+    std::ignore = cluster.await_command("west");
+    cluster.run_for(15s);
+    SCOPED_TRACE("the promise");
+    ASSERT_TRUE(cluster.fresh_status(cluster.source()).is_serving);
+  }
+}
+
+TEST(KnownBug, TheRestoreOfADetachedShardAwaitsNoCut) {
+  Cluster cluster(1);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(5s);
+  cluster.network().partition("east", "west");
+  cluster.run_for(1s);
+  cluster.machine("east-0").power_cut();
+  cluster.run_for(5s);
+  admin::Desk desk(cluster.console("west").env(), cluster.config(), await_in(cluster.world()),
+                   [](const std::string&) {});
+  const std::uint64_t id = std::to_underlying(wire::shard_id("s0"));
+  ASSERT_OK(admin::dismiss(desk, "west", {id}));
+  admin::Desk at_the_source = cluster.desk();
+  ASSERT_OK(admin::dismiss(at_the_source, "east", {id}));
+  cluster.network().heal_all();
+  // Or else its stand-in brings it back into the cuts.
+  for (const char* node : {"east-1", "east-2"}) fake::strand(cluster.network(), node, "west");
+  replace_disk(cluster, "east-0");
+  const Nanos began = cluster.world().now();
+  ASSERT_OK(restore_east(cluster));
+  SCOPED_TRACE("the promise");
+  EXPECT_LT((cluster.world().now() - began) / 1s, 20);
+}
+
+// `exports` prints those names while the owner starts or is silent.
+TEST(KnownBug, TheStandbyGivesNoNameThatARestoreHasEnded) {
+  Cluster cluster(1, {.shards = 1, .mirrors = config::Mirrors::kOff});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.traffic().client("east", "s0").stay_away();
+  replace_disk(cluster, "east-0");
+  ASSERT_OK(restore_east(cluster, [&] { fake::strand(cluster.network(), "east-0", "west"); }));
+  const std::string life = first_shard_of(cluster, "east-0").lives().at("s0.data");
+  cluster.machine("east-0").kill();
+  admin::SiteStatus standby = cluster.desk().look("west");
+  SCOPED_TRACE("the promise");
+  EXPECT_TRUE(!standby.node_of_shard.contains("s0") || standby.coverage.lives["s0.data"] == life);
+}
+
+}  // namespace
+}  // namespace tidemark::simulator
