@@ -85,9 +85,7 @@ bool is_owner(Mayhem& m, const std::string& node) {
 
 void put_etcd_back(Mayhem& m, std::uint64_t epoch, const fake::Etcd::Snapshot& old) {
   if (epoch != m.cluster.oracle().epoch().number() || !m.handover.is_done()) return;
-  m.say("etcd goes back");
-  m.rolled_back_etcds.insert(m.cluster.source());
-  m.cluster.world().etcd(m.cluster.source()).roll_back(old);
+  roll_etcd_back_to(m, m.cluster.source(), old);
 }
 
 // It may find etcd as it left it. If others serve all its shards by then, it may also come back
@@ -181,6 +179,18 @@ Status run_move(Mayhem& m, admin::Desk& desk, const admin::MoveWish& wish, const
     move->was_refused = !moved && moved.error().message.starts_with("nothing was moved");
   }
   return moved;
+}
+
+void roll_etcd_back_to(Mayhem& m, const std::string& site, const fake::Etcd::Snapshot& old) {
+  m.say("etcd goes back");
+  m.rolled_back_etcds.insert(site);
+  fake::Etcd& etcd = m.cluster.world().etcd(site);
+  for (const auto& [shard, unused] : m.cluster.config().shards) {
+    const auto key = wire::unpack<Custody>(etcd.get(mirror::key_of(shard)).value);
+    if (key && key->state() == Custody::HANDING_OVER)
+      m.cluster.oracle().ownership().expect_move(shard);
+  }
+  etcd.roll_back(old);
 }
 
 void fit_for_moves(Shape& shape, fake::Random& random) {

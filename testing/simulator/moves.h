@@ -16,6 +16,8 @@ Status survive_a_lost_host(Mayhem& m);
 Status run_move(Mayhem& m, admin::Desk& desk, const admin::MoveWish& wish,
                 const Status& stopping = {});
 Status move_all_home(Mayhem& m, Chore& chore);
+// A handover that it forgets half way may be undone, which renames the databases once more.
+void roll_etcd_back_to(Mayhem& m, const std::string& site, const fake::Etcd::Snapshot& old);
 // Some handovers in a row, each once the last has settled.
 void move_back_and_forth(Mayhem& m);
 

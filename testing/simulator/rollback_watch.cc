@@ -1,10 +1,16 @@
 #include "simulator/rollback_watch.h"
 
+#include <ranges>
+
 #include "simulator/oracle.h"
 
 namespace tidemark::simulator {
 
 void RollbackWatch::begin(std::uint64_t epoch, Contents before, Contents after, Stamp now) {
+  // The mix of an earlier one still counts only if this is to finish or undo that.
+  if (!forbids_a_mix(after.begin()->first)) {
+    for (Rollback& earlier : rollbacks_) earlier.before.clear();
+  }
   for (const auto& [part, content] : after) {
     guarded_.insert(part);
     results_.erase(part);
@@ -30,17 +36,20 @@ Status RollbackWatch::check_result(std::uint64_t epoch, const std::string& part,
 
 Stamp RollbackWatch::parted_at(std::uint64_t epoch, const Contents& contents,
                                const std::set<std::string>& lacking) const {
-  if (rollbacks_.empty() || rollbacks_.back().epoch != epoch) return kNever;
-  const Rollback& last = rollbacks_.back();
-  bool has_old = false;
-  bool has_new = false;
-  for (const auto& [part, before] : last.before) {
-    if (lacking.contains(part)) return kNever;  // Then all of the database is withheld.
-    if (!contents.contains(part) || before == last.after.at(part)) continue;
-    has_old |= contents.at(part) == before;
-    has_new |= contents.at(part) == last.after.at(part);
+  Stamp parted = kNever;
+  for (const Rollback& one : std::views::reverse(rollbacks_)) {
+    if (one.epoch != epoch) break;
+    bool has_old = false;
+    bool has_new = false;
+    for (const auto& [part, before] : one.before) {
+      if (lacking.contains(part)) return parted;  // Then all of the database is withheld.
+      if (!contents.contains(part) || before == one.after.at(part)) continue;
+      has_old |= contents.at(part) == before;
+      has_new |= contents.at(part) == one.after.at(part);
+    }
+    if (has_old && has_new) parted = one.began;
   }
-  return has_old && has_new ? last.began : kNever;
+  return parted;
 }
 
 void Oracle::expect_rollback(const std::map<std::string, Image>& targets, bool is_withheld) {

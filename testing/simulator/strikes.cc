@@ -3,6 +3,7 @@
 #include "simulator/blunders.h"
 #include "simulator/corruption.h"
 #include "simulator/mayhem.h"
+#include "simulator/moves.h"
 #include "simulator/rot.h"
 #include "site/coordinator.h"
 #include "wire/record.h"
@@ -293,13 +294,11 @@ void roll_back_etcd(Mayhem& m, const std::string& site) {
   const std::uint64_t epoch = m.cluster.oracle().epoch().number();
   if (must_remember_epoch(m, site) && !m.handover.is_done()) return;
   const auto old = m.random.chance(0.2) ? fake::Etcd::Snapshot{} : etcd.snapshot();
-  m.later(m.any_duration(), [&m, &etcd, site, epoch, old] {
+  m.later(m.any_duration(), [&m, site, epoch, old] {
     if (epoch != m.cluster.oracle().epoch().number()) return;
     const bool forgets_epoch = !old.entries.contains(site::kRecordKey);
     if (forgets_epoch && must_remember_epoch(m, site) && m.has_harmed_disk(site)) return;
-    m.say("etcd goes back");
-    m.rolled_back_etcds.insert(site);
-    etcd.roll_back(old);
+    roll_etcd_back_to(m, site, old);
   });
 }
 
