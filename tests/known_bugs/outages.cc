@@ -122,6 +122,26 @@ TEST(KnownBug, TheRestoreOfADetachedShardAwaitsNoCut) {
   EXPECT_LT((cluster.world().now() - began) / 1s, 20);
 }
 
+TEST(KnownBug, ARestoreAwaitsNoCutWhileTheStandInNeedsAWord) {
+  Cluster cluster(1, {.shards = 1});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(5s);
+  cluster.network().partition("east", "west");
+  cluster.run_for(200ms);
+  cluster.hosts().wipe("east-0");
+  cluster.run_for(3s);
+  for (const std::string& node : cluster.config().nodes_of("east")) cluster.machine(node).kill();
+  cluster.network().heal_all();
+  cluster.hosts().start_the_dead();
+  ASSERT_OK(cluster.await("the advice to confirm", [&] {
+    return admin::causes_of(cluster.fresh_status("east")).contains("--trust-etcd");
+  }));
+  const Nanos began = cluster.world().now();
+  ASSERT_OK(restore_east(cluster));
+  SCOPED_TRACE("the promise");
+  EXPECT_LT((cluster.world().now() - began) / 1s, 20);
+}
+
 // `exports` prints those names while the owner starts or is silent.
 TEST(KnownBug, TheStandbyGivesNoNameThatARestoreHasEnded) {
   Cluster cluster(1, {.shards = 1, .mirrors = config::Mirrors::kOff});

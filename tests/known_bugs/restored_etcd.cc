@@ -11,6 +11,28 @@ TEST(KnownBug, AShardThatWentAloneUnseenIsNotHandedOver) {
   EXPECT_OK(cluster.oracle().verdict());
 }
 
+// The link is up, but the write is not across yet. The shard's only mirror is the leader.
+TEST(KnownBug, NoCutPassesAShardThatWentAloneBesideAHungLeader) {
+  Shape shape = kMirroredPair;
+  shape.shards = 2;
+  Cluster cluster(1, shape);
+  ASSERT_OK(start_mirrored(cluster));
+  const std::string leader = cluster.hosts().node("east-0")->status({}).leader();
+  const auto [owner, shard] =
+      leader == "east-0" ? std::pair("east-1", "s1") : std::pair("east-0", "s0");
+  const auto backup = cluster.world().etcd("east").snapshot();
+  cluster.machine(leader).pause();
+  cluster.network().partition(owner, leader);
+  cluster.traffic().client("east", shard).write({.length = 512}, true);
+  ASSERT_OK(await_answers(cluster));
+  cluster.machine(owner).power_cut();
+  cluster.world().etcd("east").roll_back(backup);
+  cluster.machine(leader).resume();
+  cluster.run_for(12s);
+  SCOPED_TRACE("the promise");
+  EXPECT_OK(cluster.oracle().verdict());
+}
+
 TEST(KnownBug, AnHeirThatSleptLosesNoWriteWhenEtcdShowsItsHandoverAgain) {
   Cluster cluster(1, {.shards = 1, .source_copies = 2, .move_after = 1s});
   ASSERT_OK(start_mirrored(cluster));

@@ -1,0 +1,18 @@
+"""Open bugs where a reload meets something else."""
+
+import pytest
+
+from expected import check_scenario, shows
+
+SCENARIOS = {
+    "AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby":
+        "N140: a standby that restarts after a reload to one source copy refuses an heir.",
+    "APartedDatabaseStillGoesBackAfterItGainsAVolumeOnAnotherHost":
+        "N141: a new volume on a shard that lacks the cut keeps a parted database from going back.",
+}
+
+
+@pytest.mark.parametrize("scenario", [pytest.param(name, marks=shows(reason))
+                                      for name, reason in SCENARIOS.items()])
+def test_scenario(scenario: str) -> None:
+    check_scenario(scenario)
