@@ -170,3 +170,21 @@ def test_an_incremental_backup_reads_no_holes(lab: Lab) -> None:
     compare(lab, Path(done.stdout.strip()))
     reads = re.findall(r"read -q \d+ (\d+)", tool.with_suffix(".log").read_text())
     assert 0 < sum(map(int, reads)) < 64 * MIB
+
+
+def test_an_incremental_backup_keeps_no_tables_for_trimmed_free_space(lab: Lab) -> None:
+    small_lab(lab, hosts=1, volume_size="4GiB")
+    volume = lab.connect("east", VOLUME)
+    for at in 0, 1024 * MIB - BLOCK, 2048 * MIB - BLOCK, 2500 * MIB + BLOCK:
+        volume.pwrite(os.urandom(2 * BLOCK), at)
+    lab.wait_until_replicated()
+    back_up(lab)
+    write_and_replicate(lab, MAIL, 1500 * MIB)  # So that two files of the chain have data there.
+    back_up(lab)
+    for part in 1, 2:
+        volume.trim(1024 * MIB, part * 1024 * MIB)
+    write_and_replicate(lab, MAIL, 2000 * MIB + BLOCK)
+    backup = back_up(lab)
+    compare(lab, backup)
+    assert backup.name.endswith("-incremental")
+    assert (backup / f"{VOLUME}.qcow2").stat().st_size < MIB

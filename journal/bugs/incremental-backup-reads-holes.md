@@ -10,6 +10,10 @@
 
 **Cost.** One more listing of each volume.
 
-**Left.** After a trim of 2 GiB it still took 6.5 s against 0.7 s, on a busy machine. Where that time goes is not traced.
+**The second cause** was traced by a later tester of clients. qemu makes a table of 4 KiB for each 2 MiB that is zeroed, so a backup after a trim of 64 GiB had not ended in 40 s.
+A zeroing of 2 MiB or more is now narrowed to where the earlier backup has data. The read-back still checks the whole range, through the chain.
 
-**Test.** `test_an_incremental_backup_reads_no_holes`, which counts bytes and not seconds.
+**What failed.** Narrowing every zeroing failed the test that a file holds exactly the changed blocks. Short ones cost little, so they stay.
+
+**Tests.** `test_an_incremental_backup_reads_no_holes` and `test_an_incremental_backup_keeps_no_tables_for_trimmed_free_space`. Both count bytes.
+The second replaces a known-bug test that compared seconds, and so failed on a busy machine too.

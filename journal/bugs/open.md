@@ -106,7 +106,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | K22 | [A rebuilt standby copy](rebuilt-copy-lacks-its-snapshots.md) regains no points. With `source_copies = 1`, [a rebuilt source node](source-snapshot-on-one-copy.md) regains no second copies of snapshots. `status` warns of both. | `test_a_point_outlasts_the_replacement_of_both_disks_in_turn` |
 | N97 | A rejoin [sends again](rejoin-resends-an-unheard-commit.md) what the standby committed just before the link was cut. | `test_a_rejoin_does_not_send_an_unheard_commit_again` |
-| N86 | After a large trim, [an incremental backup](incremental-backup-reads-holes.md) is slower than a full one, though it reads no holes. | `test_an_incremental_backup_is_no_slower_than_a_full_one` |
 | N117 | A zeroing with `NO_HOLE` [leaves small holes](t-cut-tears-a-block.md) if other connections write over 1,024 separate places in its range meanwhile. | None |
 | K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
