@@ -25,3 +25,20 @@ Adding 2 s to each lone figure would cover the first, and overstate every figure
 
 **Still open (K21).** `ALoneHostThatWasJustFrozenUnderstatesNoLag` shows 0.4 s for a minute. The cure is to answer each question only after a new exchange with another machine. Status, metrics and the page
 all take the node's state in one turn of its loop, and would each have to wait. With etcd's whole seconds it would still miss a short freeze. That was not built.
+
+## Two nodes that froze in turn (N134)
+
+**Found by** a tester, on real processes. In an outage, each of two standby nodes froze for 10 s, and logged that. The lag was 22 s for a write of 31 s ago.
+
+**Cause.** A node withdrew its ages only while alone, as the site's figure survives one wrong node. But an age spans the whole outage, so faults that are hours apart add up.
+
+**Fix.** Each node says how long ago it noticed a jump. A figure that spans it can only raise the site's lag, which is unknown if no other is left.
+
+**Not chosen.** Withdrawing such a figure always. After a harmless step of one node's wall clock, nobody would contradict the other's faulty clock.
+
+**Cost.** If every node's wall clock, or an etcd member's in a site of up to three, steps ahead in an outage, the lag is unknown until the next commit. Commands of 0.2.0 ignore the new field.
+
+**Tests.** `FrozenHost.IsNoWitnessForAnotherThatFreezesLater`, and `SiteLag.AFigureThatSpansAJump…`. The finder's script now gets "unknown".
+
+**Left.** Two freezes that go unnoticed: under 2 s, or in a site of over three nodes until the wall clock is set (`TwoFrozenNodesOfALargeSiteUnderstateNoLag`). By reading, so do two of source hosts
+in cuts that they had dated and not yet shipped.

@@ -1,15 +1,14 @@
 #include "admin/lag.h"
 
 #include <algorithm>
+#include <vector>
 
 namespace tidemark::admin {
 namespace {
 // Nodes hear of a commit, and are asked, at slightly different times.
 constexpr std::uint64_t kMostCutsBehind = 8;
-}  // namespace
 
-std::optional<Nanos> site_lag(std::span<const LagFigure> figures) {
-  if (figures.empty()) return std::nullopt;
+Nanos least_that_stands(std::span<const LagFigure> figures) {
   const LagFigure& least = *std::ranges::min_element(figures, {}, &LagFigure::lag);
   auto least_without = [&](auto is_suspect) {
     std::optional<Nanos> other;
@@ -26,6 +25,15 @@ std::optional<Nanos> site_lag(std::span<const LagFigure> figures) {
   auto of_machine = [&](const LagFigure& one) { return one.dated_on == least.dated_on; };
   return std::max({least_without(of_node(least.dated_by)), least_without(of_node(least.told_by)),
                    least_without(of_machine)});
+}
+
+}  // namespace
+
+std::optional<Nanos> site_lag(std::span<const LagFigure> figures) {
+  std::vector<LagFigure> sound(figures.begin(), figures.end());
+  std::erase_if(sound, [](const LagFigure& one) { return one.spans_a_jump; });
+  if (sound.empty()) return std::nullopt;
+  return std::max(least_that_stands(figures), least_that_stands(sound));
 }
 
 }  // namespace tidemark::admin

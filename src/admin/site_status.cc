@@ -154,8 +154,11 @@ std::optional<Nanos> lag_of(const config::Config& config, const SiteStatus& stat
     const group::Placement placement(config, status.epoch, config.shards.at(name));
     for (const auto& [node, shard] : all) {
       if (!shard->has_lag_ns() || !shard->is_in_step()) continue;
-      figures.push_back({is_standby ? placement.owner() : node, node, shard->committed_cut(),
-                         Nanos{shard->lag_ns()}, shard->dated_on()});
+      const proto::NodeStatus& teller = answers.nodes.at(node);
+      figures.push_back(
+          {is_standby ? placement.owner() : node, node, shard->committed_cut(),
+           Nanos{shard->lag_ns()}, shard->dated_on(),
+           teller.has_since_clock_jump_ns() && shard->lag_ns() >= teller.since_clock_jump_ns()});
     }
   }
   std::optional<Nanos> lag = site_lag(figures);

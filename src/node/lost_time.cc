@@ -95,13 +95,18 @@ void LostTime::note(const std::string& witness) {
       });
 }
 
+std::optional<Nanos> LostTime::since_last_jump() const {
+  if (has_stepped()) return 0ns;
+  return noticed_at_.transform([this](Nanos then) { return env_.clock.boot() - then; });
+}
+
 void LostTime::withdraw_ages(admin::proto::ShardStatus& status) const {
-  const Nanos now = env_.clock.boot();
-  Nanos oldest = noticed_at_ ? now - *noticed_at_ : Nanos::max();
-  if (now - compared_at_ > kLongestUncompared && rule_holds("a-lone-clock-is-no-evidence")) {
+  Nanos oldest = since_last_jump().value_or(Nanos::max());
+  if (env_.clock.boot() - compared_at_ > kLongestUncompared &&
+      rule_holds("a-lone-clock-is-no-evidence")) {
     oldest = std::min(oldest, kLongestUncompared);
   }
-  const std::int64_t sound = has_stepped() ? 0 : oldest.count();
+  const std::int64_t sound = oldest.count();
   if (status.lag_ns() >= sound) status.clear_lag_ns();
   if (status.image_age_ns() >= sound) status.clear_image_age_ns();
   if (status.second_copy_lag_ns() >= sound) status.clear_second_copy_lag_ns();

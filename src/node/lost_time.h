@@ -20,6 +20,7 @@ class LostTime {
   // The references outlive it. Reads the file, which blocks.
   LostTime(env::Env env, const config::Config& config, const config::Node& self);
 
+  std::optional<Nanos> since_last_jump() const;
   void withdraw_ages(admin::proto::ShardStatus& status) const;
 
  private:

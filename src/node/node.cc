@@ -412,6 +412,9 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
     status.set_has_only_its_disk(membership_->has_only_its_disk());
   }
   if (source_) source_->describe(status);
+  if (const auto since = lost_time_ ? lost_time_->since_last_jump() : std::nullopt) {
+    status.set_since_clock_jump_ns(since->count());
+  }
   // Otherwise the site's figure rests on a second host.
   if (lost_time_ && is_alone()) {
     for (auto& shard : *status.mutable_shards()) lost_time_->withdraw_ages(shard);

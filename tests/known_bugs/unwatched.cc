@@ -19,6 +19,23 @@ TEST(KnownBug, ALoneHostThatWasJustFrozenUnderstatesNoLag) {
   EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h), 1min);
 }
 
+TEST(KnownBug, TwoFrozenNodesOfALargeSiteUnderstateNoLag) {
+  Cluster cluster(1, Shape{.west_nodes = 4});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.network().partition("east", "west");
+  for (const char* node : {"west-0", "west-1"}) {
+    cluster.run_for(2s);
+    cluster.machine(node).pause();
+    cluster.machine(node).clock().freeze(10s);
+    cluster.run_for(10s);
+    cluster.machine(node).resume();
+  }
+  cluster.run_for(3s);
+  SCOPED_TRACE("the promise");
+  EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h), 27s);
+}
+
 TEST(KnownBug, NoCutPassesASealThatWasBrokenWhileItsPeersLackedEtcd) {
   Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff, .start_unconfirmed = true});
   fake::Etcd& etcd = cluster.world().etcd("east");

@@ -35,6 +35,17 @@ TEST(SiteLag, AHostThatHasNotHeardOfCommitsForLongDoesNotRaiseIt) {
   EXPECT_EQ(site_lag(figures), 70ms);
 }
 
+TEST(SiteLag, AFigureThatSpansAJumpOnlyRaisesIt) {
+  std::vector<LagFigure> figures{{"east-0", "west-0", 100, 20s, 0, true},
+                                 {"east-0", "west-1", 100, 21s, 0, true}};
+  EXPECT_EQ(site_lag(figures), std::nullopt);
+  figures[0].spans_a_jump = false;
+  EXPECT_EQ(site_lag(figures), 21s);
+  figures[0].spans_a_jump = true;
+  figures.push_back({"east-0", "west-2", 100, 30s});
+  EXPECT_EQ(site_lag(figures), 30s);
+}
+
 TEST(SiteLag, IsUnknownWithoutAFigure) { EXPECT_EQ(site_lag({}), std::nullopt); }
 
 }  // namespace

@@ -64,6 +64,23 @@ TEST_P(FrozenHost, RemembersItWhenItsOnlyPeerDies) {
   EXPECT_GE(lag(cluster), 1min);
 }
 
+TEST_P(FrozenHost, IsNoWitnessForAnotherThatFreezesLater) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_NO_FATAL_FAILURE(freeze_in_an_outage(cluster));
+  cluster.run_for(5s);
+  EXPECT_LT(lag(cluster), 70s);
+  fake::Machine& other = cluster.machine(site + "-1");
+  other.pause();
+  other.clock().freeze(1min);
+  cluster.run_for(1min);
+  other.resume();
+  cluster.run_for(5s);
+  EXPECT_GE(lag(cluster), 2min);
+  cluster.network().heal_all();
+  ASSERT_OK(cluster.catch_up());
+  EXPECT_LT(lag(cluster), 2s);
+}
+
 INSTANTIATE_TEST_SUITE_P(EitherSite, FrozenHost, testing::Values("east", "west"));
 
 // The cuts that it had marked before then cross slowly, dated by a clock that lacks a minute.
