@@ -24,12 +24,17 @@ its files lag. `reload` refuses to remove such a shard, unless it gets `--withou
 
 **Rejected.** Applying the journal when a removed node next starts: its adopted files may have another use by then.
 
-**Cost.** A stop takes up to 5 s longer. A shard that falls idle writes its note once more. Removing a host that died under load needs the new option.
+**Cost.** A stop takes up to 5 s longer. Removing a host that died under load needs the new option.
 
 **What the first form got wrong.** Its tester cut the power after a stop, and the file lacked the write: it had been applied, but not synced. The note now goes by the checkpoint,
 and a stop waits for one. Before a rejoin a stop applies nothing, so the refusal says there to rejoin first.
 
-**What the note cannot tell.** A node of 0.2.0 does not set it. Nor does a shard that crashes within one interval of notes (0.1 s, or 15 ms for each shard of the group)
-after its first write in a while, or while etcd is down.
+**The note was late.** It said that the files were current whenever the shard was idle. So it was wrong after a crash within one interval of notes after the next write, or while etcd was down.
+And 0.2.0 does not set it. Now a run notes that its files lag before it answers anything, and only a clean stop takes that back. A note of 0.2.0 counts as lagging.
+The cost is that an idle host which has crashed or is cut off needs the option too, so the set-up of `test_a_removed_host_that_is_cut_off_takes_no_write` now gives it.
+`RemovedFiles.AreNotTakenForCurrent*` failed without this.
+
+**What is left.** An etcd that was emptied or put back since the crash. A shard with no note cannot be told from one whose host never started, which must stay easy to remove.
+`ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied` is expected to fail.
 
 **Tests.** `RemovedFiles.*`, `test_a_stopped_host_is_not_removed_with_stale_files`.

@@ -383,8 +383,9 @@ class Reload {
       if (!options_.leaves_stale_files) {
         const bool must_rejoin = wire::feeds_second_copies(before_.at(source_).highest, source_);
         return fail(
-            "the last writes of shard {} are only in its journal on {}, and would never reach its "
-            "files. Start that node, and {}. To give them up, add --without-last-writes",
+            "the last writes of shard {} may be only in its journal on {}, and would never reach "
+            "its files. Start that node on this release, and {}. To give them up, add "
+            "--without-last-writes",
             shard, node,
             must_rejoin ? "remove the shard once the other site has rejoined"
                         : "stop it again once the shard serves");

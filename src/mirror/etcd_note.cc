@@ -18,8 +18,10 @@ void read_lagging_files(env::Etcd& etcd, std::uint64_t epoch,
     std::map<std::string, std::string> lagging;
     for (const auto& [key, entry] : *entries) {
       const auto note = wire::unpack<proto::StoredNote>(entry.value);
-      if (!note || note->epoch() != epoch || !note->files_lag()) continue;
-      lagging[key.substr(prefix.size())] = note->node();
+      if (!note || note->epoch() != epoch) continue;
+      const bool is_of_an_earlier_release = note->node().empty();
+      if (!note->files_lag() && !is_of_an_earlier_release) continue;
+      lagging[key.substr(prefix.size())] = is_of_an_earlier_release ? "its node" : note->node();
     }
     done(std::move(lagging));
   });
@@ -89,12 +91,13 @@ proto::StoredNote EtcdNote::note_now() const {
   return note;
 }
 
+// While the shard serves, a write may be answered that etcd never hears of.
 bool EtcdNote::do_files_lag() const {
-  if (began_blank_ && reached_() == run_begin_) return false;
-  return store_.tail() < reached_() || store_.staged_bytes() != 0;
+  return !has_stopped_ || store_.tail() < reached_() || store_.staged_bytes() != 0;
 }
 
-bool EtcdNote::hurry() {
+bool EtcdNote::note_the_stop() {
+  has_stopped_ = true;
   if (!knows_this_run_ || is_noted() || word_ == Word::kLacks || !problem().empty()) return false;
   if (!is_busy_) timer_->set(0ns);
   return true;

@@ -13,7 +13,7 @@ inline wire::Register<proto::StoredNote> note_key(env::Env env, const std::strin
   return {env.etcd, note_key_of(shard), kStoredNoteFormat};
 }
 
-// The shards whose last note of `epoch` says that their files lack answered writes, with its node.
+// The shards whose files may lack answered writes, by their last note of `epoch`, with its node.
 void read_lagging_files(env::Etcd& etcd, std::uint64_t epoch,
                         Callback<Result<std::map<std::string, std::string>>> done);
 
@@ -38,8 +38,8 @@ class EtcdNote {
   bool knows_this_run() const { return knows_this_run_; }
   // Notes the present position now. That goes on after this object is destroyed.
   void note_the_end();
-  // Skips the interval. False once the note is current, or if etcd cannot be given it.
-  bool hurry();
+  // This run takes no more writes. False once the note says so, or if etcd cannot be given it.
+  bool note_the_stop();
 
  private:
   void step();
@@ -59,7 +59,7 @@ class EtcdNote {
   Nanos interval_{};
   std::function<Lsn()> reached_;
   std::optional<Lsn> run_begin_;  // The end of this run's first record.
-  bool began_blank_ = store_.head() == Lsn{};
+  bool has_stopped_ = false;
   bool knows_this_run_ = false;
   bool is_busy_ = false;
   Nanos next_read_{};

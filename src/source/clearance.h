@@ -70,7 +70,7 @@ class Clearance {
   void tell(Nanos gap);
   void accuse(const std::string& who);  // They have met a position that the disk lacks.
   void note_the_end() { etcd_.note_the_end(); }
-  bool hurry_note() { return etcd_.hurry(); }
+  bool note_the_stop() { return etcd_.note_the_stop(); }
   std::optional<env::Entry> standing_seal() const;  // As in mirror::Homecoming.
   admin::Problem problem() const;
   bool has_started_unheard() const;  // By its copies in the other site.

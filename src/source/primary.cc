@@ -361,12 +361,13 @@ void Primary::shut_down(Callback<> done) {
 // If it gives up, etcd's note goes on saying that the files lag.
 void Primary::update_files(Nanos until, Callback<> done) {
   stop_timer_ = env_.loop.timer([this, until, done = std::move(done)]() mutable {
+    const bool may_wait = clearance_ && env_.clock.steady() < until;
     // A restore may need the volumes at the second copies' cut.
-    const bool may_apply = clearance_ && is_present() && store_.space_wanted() == 0 &&
-                           !site_->interim().feeds_second_copies() && env_.clock.steady() < until;
+    const bool may_apply = may_wait && is_present() && store_.space_wanted() == 0 &&
+                           !site_->interim().feeds_second_copies();
     if (may_apply) outbox_->apply_up_to(outbox_->settled());
     if (may_apply && outbox_->limit() == store_.head()) store_.come_to_rest();
-    if (may_apply && (!store_.is_at_rest() || clearance_->hurry_note()))
+    if (store_.is_at_rest() ? may_wait && clearance_->note_the_stop() : may_apply)
       return stop_timer_->set(kStopTick);
     env_.loop.post(std::move(done));
   });

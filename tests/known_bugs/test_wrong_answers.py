@@ -73,7 +73,8 @@ def test_a_removed_host_that_is_cut_off_takes_no_write(lab: Lab) -> None:
     without_database(lab, "db002")
     remove_table(lab, "shards.mbx002")
     remove_table(lab, "nodes.east-2")
-    wait_until(lambda: lab.tidemark("reload", site="east", yes=True), "the removal")
+    wait_until(lambda: lab.tidemark("reload", site="east", yes=True, without_last_writes=True),
+               "the removal")
     write = engine.aio_pwrite(MAIL, 0)
 
     def is_answered() -> bool:

@@ -1,4 +1,5 @@
 // The files of a removed shard have every write that it answered, unless the operator says so.
+#include "mirror/etcd_note.h"
 #include "node/tests/copies_rig.h"
 
 namespace tidemark::node {
@@ -44,6 +45,32 @@ TEST_F(RemovedFiles, NeedAnotherStartAfterACrash) {
   std::swap(group.file, with_it);
   ASSERT_OK(group.reload({.may_remove = true}));
   EXPECT_TRUE(has_the_write());
+}
+
+TEST_F(RemovedFiles, AreNotTakenForCurrentAfterACrashThatEtcdMissed) {
+  std::swap(group.file, with_it);
+  for (const char* node : {"west-0", "west-1"}) group.start(node);
+  run_for(15s);
+  group.world.etcd("east").faults().unreachable_from.insert("east-0");
+  run_for(10s);
+  const auto box = group.open("east", "box").value();
+  ASSERT_OK(
+      group.desk().await<Status>([&](const auto& done) { box->write(0, later, true, done); }));
+  group.machine("east-0").kill();
+  ASSERT_TRUE(has_the_write());  // And not the later one.
+  std::swap(group.file, with_it);
+  EXPECT_THAT(error_of(group.reload({.may_remove = true})), HasSubstr("only in its journal"));
+}
+
+TEST_F(RemovedFiles, AreNotTakenForCurrentOnTheNoteOfAnEarlierRelease) {
+  group.stop("east-0");
+  fake::Etcd& etcd = group.world.etcd("east");
+  const std::string key = mirror::note_key_of("other");
+  auto note = wire::unpack<mirror::proto::StoredNote>(etcd.get(key).value).value();
+  note.clear_node();
+  note.clear_host();
+  etcd.put(key, note.SerializeAsString());
+  EXPECT_THAT(error_of(group.reload({.may_remove = true})), HasSubstr("only in its journal"));
 }
 
 TEST_F(RemovedFiles, StayStaleOnTheOperatorsWord) {
