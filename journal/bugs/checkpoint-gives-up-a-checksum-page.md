@@ -25,5 +25,7 @@ and writes too if the journal fills meanwhile.
 
 **What is left.** A page is still lost if a page below it is damaged too, or if the data cannot tell its children's versions apart:
 all blocks on which they differ have been overwritten since, or they differ only in what the scrub has adopted.
+`ADamagedPageOfChecksumsAndOneBadBlockLoseNoOtherBlock` is expected to fail. Keeping the entries that still match their blocks was considered: with no hash to confirm the page,
+an old page over an old file would pass. A whole fix needs a second copy of each page, which is a new format.
 
 **Tests.** `checksum_pages_test.cc`, for each of the four levels. All but the two that bound the wait failed without the fix.

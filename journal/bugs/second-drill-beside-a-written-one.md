@@ -15,6 +15,7 @@ may be on one node, the command also tells each shard's other copy when it start
 
 **That note was only in memory** (N82), and a copy that was away never got it. It is now a file, and the copy that runs the drill tells one that missed the command.
 If the two have not met since, or that file could not be stored, a second drill still starts. It ends nothing of the first.
+`NoSecondDrillStartsOnACopyThatNeverMetTheFirst` shows that. Only etcd could tell such a copy, and a drill must work without etcd.
 A tester of this fix found that the file outlasted its drill, and barred a later one. So a copy that reads it asks the other, and drops it if that has no drill.
 
 **Tests.** `LastingDrill.NoOtherStartsWhileItsNodeIsSilent`, `SilentDrill.*`, `test_a_drill_on_a_node_that_is_cut_off_is_given_up_only_with_yes`, `test_no_second_drill_starts_after_the_other_copy_restarts`.

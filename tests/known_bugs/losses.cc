@@ -1,0 +1,139 @@
+// Open bugs that lose data, or a part of the past. test_open_losses.py says why each fails.
+#include "history/site_drill.h"
+#include "node/host.h"
+#include "simulator/tests/scenario.h"
+#include "store/tests/rig.h"
+
+namespace tidemark::simulator {
+namespace {
+
+TEST(KnownBug, ADamagedPageOfChecksumsAndOneBadBlockLoseNoOtherBlock) {
+  store::Rig rig;
+  const Bytes mail = store::pattern(1, 2 * store::kBlockBytes);
+  rig.restart();
+  rig.write(store::kData, 0, mail);
+  rig.write(store::kData, 5 * kMiB, mail);
+  rig.drain();
+  rig.machine.kill();
+  rig.write_file("/shard/checksums/2", 6 * store::kBlockBytes + 4000, "two bits or more");
+  rig.disk.flip_bit("/shard/volumes/data", 0);
+  rig.restart();
+  SCOPED_TRACE("the promise");
+  EXPECT_TRUE(rig.read({store::kData, store::kBlockBytes, store::kBlockBytes}) ==
+              mail.substr(store::kBlockBytes));
+}
+
+TEST(KnownBug, ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied) {
+  Cluster cluster(1, {.mirrors = config::Mirrors::kOff});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east-2", "west");
+  cluster.run_for(200ms);
+  ASSERT_GT(first_shard_of(cluster, "east-2").journal_used_bytes(), 0);
+  cluster.machine("east-2").power_cut();
+  cluster.world().etcd("east").roll_back({});
+  cluster.run_for(30s);
+  config::Config file = cluster.config();
+  file.shards.erase("s2");
+  file.nodes.erase("east-2");
+  cluster.edit(file);
+  admin::Desk desk = cluster.desk();
+  SCOPED_TRACE("the promise");
+  EXPECT_FALSE(cluster.hosts().reload(desk, {.may_remove = true}));
+}
+
+TEST(KnownBug, AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard) {
+  Cluster cluster(1, {.east_nodes = 4, .shards = 1});
+  Hosts& hosts = cluster.hosts();
+  const auto leader = [&] { return hosts.node("east-1")->status({}).leader(); };
+  const auto serial = [&](const std::string& node) {
+    return hosts.host(node)->keeper().edition().version().serial();
+  };
+  ASSERT_OK(cluster.start(kLight));
+  while (leader() == "east-0" || leader() == "east-1") {
+    const std::string node = leader();
+    cluster.machine(node).kill();
+    cluster.run_for(10s);
+    hosts.start(node);
+    cluster.run_for(10s);
+  }
+  ASSERT_TRUE(first_shard_of(cluster, "east-0").is_mirrored());
+  const std::string stale = leader();
+  cluster.network().partition("east", "west");
+  config::Config file = cluster.config();
+  config::Shard& added = file.shards["new"] = file.shards.at("s0");
+  added.name = "new";
+  added.home["east"] = "east-1";
+  added.volumes.resize(1);
+  added.volumes[0].name = "s0.log2";
+  cluster.edit(file);
+  // The other nodes do not take the config meanwhile.
+  ASSERT_OK(hosts.hand("east-1"));
+  ASSERT_OK(hosts.hand("east-0"));
+  ASSERT_TRUE(cluster.world().run_until([&] { return hosts.host("east-1")->open("s0.log2"); }));
+  Client& client = cluster.traffic().client("east", "s0");
+  const std::uint64_t before = first_shard_of(cluster, "east-0").journaled_bytes();
+  client.write({.length = 512}, true);
+  cluster.run_for(200ms);
+  cluster.machine("east-0").power_cut();
+  cluster.network().heal_all();
+  for (const std::string& node : file.nodes_of("east")) {
+    if (node != stale) cluster.network().partition(node, "west");
+  }
+  const auto has_the_write = [&] {
+    return std::ranges::any_of(hosts.node(stale)->status({}).shards(), [&](const auto& shard) {
+      return shard.name() == "s0" && shard.committed_lsn() > before;
+    });
+  };
+  cluster.world().run_until(has_the_write, 10s);
+  SCOPED_TRACE("the promise");
+  EXPECT_FALSE(has_the_write() && std::max(serial("west-0"), serial("west-1")) < serial("east-1"));
+}
+
+Status start_drill(Cluster& cluster) {
+  history::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
+  TRY(cluster.desk().await<Result<history::DrillStatus>>(
+      [&](auto done) { drill.start(std::nullopt, done); }));
+  return {};
+}
+
+TEST(KnownBug, NoSecondDrillStartsOnACopyThatNeverMetTheFirst) {
+  Cluster cluster(1, {.east_nodes = 1, .shards = 1});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.machine("west-1").kill();
+  cluster.run_for(5s);
+  ASSERT_OK(start_drill(cluster));
+  cluster.machine("west-0").pause();
+  cluster.hosts().start("west-1");
+  cluster.run_for(20s);
+  SCOPED_TRACE("the promise");
+  EXPECT_FALSE(start_drill(cluster));
+}
+
+TEST(KnownBug, AKilledPromotionDoesNotStopTheHistory) {
+  config::Config config = config_of({.east_nodes = 1, .shards = 1});
+  config.history.window = 1min;
+  config.history.interval = 500ms;
+  Cluster cluster(1, config);
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(3s);
+  const auto points = [&] {
+    history::SiteDrill drill(cluster.console("west").env(), config, "west");
+    return cluster.desk()
+        .await<history::DrillStatus>([&](auto done) { drill.inspect(done); })
+        .points;
+  };
+  {
+    const Nanos at = points().at(1).unix_ms() * 1ms;
+    history::SiteDrill killed(cluster.console("west").env(), config, "west");
+    ASSERT_OK(cluster.desk().await<Result<history::Reservation>>(
+        [&](auto done) { killed.reserve(at, true, done); }));
+  }
+  cluster.run_for(1s);
+  const std::size_t before = points().size();
+  cluster.run_for(30s);
+  SCOPED_TRACE("the promise");
+  EXPECT_GT(points().size(), before);
+}
+
+}  // namespace
+}  // namespace tidemark::simulator

@@ -1,0 +1,24 @@
+"""Open bugs that lose data, or a part of the past."""
+
+import pytest
+
+from expected import check_scenario, shows
+
+SCENARIOS = {
+    "ADamagedPageOfChecksumsAndOneBadBlockLoseNoOtherBlock":
+        "N4: a page of checksums is lost if a block below it is damaged too.",
+    "ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied":
+        "N104: only etcd knows whether a shard that does not serve has stopped cleanly.",
+    "AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard":
+        "N110: a stand-in greets by its leader's config, which may lack a new shard.",
+    "NoSecondDrillStartsOnACopyThatNeverMetTheFirst":
+        "N82: a copy that was away knows of no drill until it has met the other.",
+    "AKilledPromotionDoesNotStopTheHistory":
+        "K40: the pledge of a promotion that was killed stands for ten minutes.",
+}
+
+
+@pytest.mark.parametrize("scenario", [pytest.param(name, marks=shows(reason))
+                                      for name, reason in SCENARIOS.items()])
+def test_scenario(scenario: str) -> None:
+    check_scenario(scenario)
