@@ -32,4 +32,10 @@ So the copy tells each new run of the source, which begins the comparison again.
 **Fix.** That answer now tells of the trust, and each of the three prefers the other copy. As in a promotion, a trusted copy is still taken if only it has the last commit:
 the operator has vouched for it, and the comparison that follows sets any difference aside.
 
-**Tests.** `TrustedCopy.IsNotRestoredFromInPlaceOfTheOther`, which failed without the fix. The choices of a drill and of a snapshot's holder have no test of their own.
+**Tests.** `TrustedCopy.IsNotRestoredFromInPlaceOfTheOther`, which failed without the fix. The choice of a drill has no test of its own.
+
+**The past keeps the trusted content.** A snapshot that was taken during a dispute went back to being that copy's once the dispute was settled, so a rollback or a backup would read it there.
+The copy now stores when its trust ended, and is the second choice for all that is older. `TrustedCopy.StaysTheSecondChoiceForASnapshotFromBeforeItsDisputeWasSettled` failed without that.
+
+**What is left.** `promote --at` chooses by `status`, which lacks that time. So it may still take the trusted copy for a point from within a dispute that has been settled.
+A copy that is the only one to hold such a point or snapshot gives it in any case.

@@ -9,6 +9,7 @@
 #include "admin/site_status.h"
 #include "base/rules.h"
 #include "history/protocol.h"
+#include "history/uncompared.h"
 #include "wire/members.h"
 #include "wire/pack.h"
 
@@ -168,8 +169,8 @@ Result<Lines> SiteDrill::choose_copies(const proto::Point* past) const {
   std::map<std::string, std::size_t> chosen;
   std::map<std::string, std::string> objections;
   auto merit = [&](const proto::State& state) {
-    return std::tuple(!state.disk_hangs(), -evicted_from(state, past), !state.follows_a_trust(),
-                      attempts_ > 0 ? state.newest().number() : 0);
+    return std::tuple(!state.disk_hangs(), -evicted_from(state, past),
+                      !may_be_uncompared(state, past), attempts_ > 0 ? state.newest().number() : 0);
   };
   for (std::size_t i = 0; i < states_.size(); ++i) {
     const Line& line = *lines_.all()[i];

@@ -142,6 +142,7 @@ void FirstComparison::forget_trust_if_compared() {
     return;
   }
   compared_.clear_follows_a_trust();
+  compared_.set_trust_ended_unix_ms(copy_.env.clock.wall() / 1ms);
   save_soon();
 }
 

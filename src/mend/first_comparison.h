@@ -20,6 +20,7 @@ class FirstComparison {
   std::size_t disputed_files() const;
   std::string doubt_of_local_copy() const;
   bool follows_a_trust() const { return !doubt_of_local_copy().empty(); }
+  std::int64_t trust_ended_unix_ms() const { return compared_.trust_ended_unix_ms(); }
   bool is_awaited() const { return loads_ > 0 || follows_a_trust(); }
   void begin_anew(
       Callback<Status> done);  // As after a trust here. `done` runs once that is durable.

@@ -24,7 +24,7 @@ TEST(KnownBug, ADamagedPageOfChecksumsAndOneBadBlockLoseNoOtherBlock) {
 }
 
 TEST(KnownBug, ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied) {
-  Cluster cluster(1, {.mirrors = config::Mirrors::kOff});
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
   ASSERT_OK(cluster.start(kLight));
   cluster.network().partition("east-2", "west");
   cluster.run_for(200ms);

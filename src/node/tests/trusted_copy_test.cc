@@ -1,5 +1,6 @@
 // A copy that does not serve has taken a file with other content on the operator's word.
 #include "env/whole_file.h"
+#include "history/site_snapshots.h"
 #include "node/tests/copies_rig.h"
 
 namespace tidemark::node {
@@ -56,6 +57,27 @@ TEST_F(TrustedCopy, IsNotRestoredFromInPlaceOfTheOther) {
   ASSERT_OK(restore());
   EXPECT_EQ(plan.shards.at(0).copy, "west-1");
   EXPECT_TRUE(read("east", "box") == mail);
+}
+
+TEST_F(TrustedCopy, StaysTheSecondChoiceForASnapshotFromBeforeItsDisputeWasSettled) {
+  group.stop("west-0");
+  trust_another_file_on("west-0");
+  run_for(12s);
+  admin::Desk desk = group.desk();
+  history::SiteSnapshots snapshots(desk.env(), group.file, "west");
+  const auto made = desk.await<Result<history::SnapshotStatus>>(
+      [&](const auto& done) { snapshots.create({.name = "night"}, done); });
+  ASSERT_OK(made);
+  EXPECT_THAT(made->nodes_of.at("s0"), testing::ElementsAre("west-1", "west-0"));
+  ASSERT_OK(group.machine("east-0").disk().remove("/data/shards/s0/disputed"));
+  run_for(30s);
+  group.start("west-0");
+  run_for(10s);
+  ASSERT_THAT(group.look("west").problems, testing::IsEmpty());
+  const auto listed =
+      desk.await<history::SnapshotList>([&](const auto& done) { snapshots.list(done); });
+  EXPECT_THAT(listed.find("night").value().nodes_of.at("s0"),
+              testing::ElementsAre("west-1", "west-0"));
 }
 
 TEST_F(TrustedCopy, IsComparedInABlockOfWhichAClientKeepsWritingAPart) {
