@@ -8,14 +8,18 @@ namespace tidemark::history {
 namespace {
 
 constexpr Nanos kStall = 300ms;
+constexpr Nanos kIdle = 2s;
 constexpr std::size_t kMostUncommitted = 1024;  // Past it, the oldest is forgotten.
 
 }  // namespace
 
 LastCommit::LastCommit(env::Loop& loop, const store::Store& store, Take take)
-    : store_(store), take_(std::move(take)), stall_timer_(loop.timer([this] {
+    : store_(store),
+      take_(std::move(take)),
+      stall_timer_(loop.timer([this] {
         if (rule_holds("keep-the-last-commit-in-view")) std::ignore = view();
-      })) {}
+      })),
+      idle_timer_(loop.timer([this] { std::ignore = view(); })) {}
 
 void LastCommit::on_complete(const cut::CompleteCut& cut) {
   if (uncommitted_.size() == kMostUncommitted) uncommitted_.pop_front();
@@ -24,13 +28,14 @@ void LastCommit::on_complete(const cut::CompleteCut& cut) {
 
 void LastCommit::on_commit(const wire::CutName& cut) {
   if (committed_ && committed_->cut == wire::cut_of(cut)) return;
-  committed_.reset();
+  const auto before = std::exchange(committed_, std::nullopt);
   view_.reset();
   for (; !uncommitted_.empty() && uncommitted_.front().cut.number <= cut.number();
        uncommitted_.pop_front()) {
     if (uncommitted_.front().cut == wire::cut_of(cut)) committed_ = uncommitted_.front();
   }
   stall_timer_->set(kStall);
+  if (committed_ && (!before || before->lsn != committed_->lsn)) idle_timer_->set(kIdle);
 }
 
 // The applier passes what is half a journal behind, and a burst may need less time than a stall.

@@ -38,6 +38,8 @@ class LastCommit {
   std::optional<cut::CompleteCut> committed_;
   std::shared_ptr<Snapshot> view_;
   std::unique_ptr<env::Timer> stall_timer_;
+  // A view lets the applier reach the cut. Nothing else brings an idle shard's files up to date.
+  std::unique_ptr<env::Timer> idle_timer_;
 };
 
 }  // namespace tidemark::history

@@ -326,6 +326,19 @@ TEST_P(Reload, ASwitchoverThatAnAddedVolumeOvertakesLetsWritesGoOn) {
   EXPECT_OK(group.await_protection());
 }
 
+TEST(PromotedSite, RemovesAnIdleShardWhileItsSecondCopiesCommit) {
+  Group group(1);
+  ASSERT_OK(group.start_all());
+  ASSERT_OK(group.fail_over());
+  group.world.run_for(10s);
+  auto client = group.open("west", "s2.log").value();
+  client->write(0, Bytes(4096, 'x'), true, [](const Status& written) { EXPECT_OK(written); });
+  group.world.run_for(1s);
+  client.reset();
+  group.file.shards.erase("s2");
+  EXPECT_OK(group.reload({.may_remove = true}));
+}
+
 TEST(ReplacedHost, ThatHasOnlyJustDiedGetsANewAddressUnasked) {
   Group group(1);
   ASSERT_OK(group.start_all());
