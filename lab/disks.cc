@@ -38,10 +38,12 @@ struct DeviceFiles {
       : image(layout.data_folder() / (node.name + ".image")),
         device(layout.slot.run_folder() / (node.name + ".device")),
         dial(layout.slot.run_folder() / (node.name + ".delay")),
+        mount_options(layout.slot.run_folder() / (node.name + ".mount-options")),
         server{layout, node.name + "-disk"} {}
   Path image;
   Path device;
   Path dial;
+  Path mount_options;
   Servant server;
 };
 
@@ -57,6 +59,9 @@ Status make_device(const Layout& layout, const Member& node, const std::string& 
                      {"-b4096", "-m0", "-Elazy_itable_init=0,lazy_journal_init=0"});
   }
   TRY(run(mkfs));
+  // A mount from before a power cut lives on in any mount namespace that was made meanwhile, and
+  // XFS would refuse to be mounted again under the same id.
+  TRY(write_file(files.mount_options, file_system == "xfs" ? "nouuid" : "defaults"));
   TRY(write_file(files.device, ""));
   create_symlink(files.device, mount_links(layout.slot) / files.device.filename());
   return restore_power(layout, node);
@@ -149,7 +154,8 @@ Status restore_power(const Layout& layout, const Member& node) {
   auto loop = run({{"losetup", "--find", "--show", "--direct-io=on", files.device}});
   TRY(loop);
   loop->pop_back();
-  const auto mounted = run({{"mount", *loop, layout.data_of(node)}});
+  const auto mounted =
+      run({{"mount", "-o", read_file(files.mount_options), *loop, layout.data_of(node)}});
   TRY(run({{"losetup", "--detach", *loop}}));  // It takes effect with the unmount.
   TRY(mounted);
   return {};

@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from engines.machine import Machine
 from harness import BIN, wait_until
 from harness.programs import words
 from steps import await_volume
@@ -26,6 +27,15 @@ def test_plain_writes_survive_a_power_cut(lab, file_system):
     lab.power_cut("east-0")
     lab.start("east-0")
     assert read_back(lab, "db000.log", len(written)) == written
+
+
+def test_power_returns_though_a_container_has_kept_the_old_mount(lab):
+    lab.up(hosts=1, no_replication=True, disks="xfs", disk_size="512MiB")
+    lab.connect("east", "db000.log").pwrite(b"mail", 0)
+    with Machine(lab):
+        lab.power_cut("east-0")
+    lab.start("east-0")
+    assert read_back(lab, "db000.log", 4) == b"mail"
 
 
 def write_and_lose_power(lab, data):
