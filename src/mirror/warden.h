@@ -98,6 +98,8 @@ class Warden {
   bool is_looking_ = false;
   bool has_news_ = false;
   Nanos eager_until_ = Nanos::min();
+  Nanos handovers_seen_at_{};
+  Nanos handovers_held_until_{};
   std::string etcd_problem_;
   std::unique_ptr<env::Timer> timer_;
   std::unique_ptr<env::Timer> handover_timer_ = env_.loop.timer([this] { hand_over(); });

@@ -1,10 +1,14 @@
 // The warden's part in a handover: when one is due, and what it waits for.
+#include "base/rules.h"
 #include "mirror/warden.h"
 
 namespace tidemark::mirror {
 namespace {
 constexpr Nanos kTick = 25ms;  // While one is due.
-}
+// After a longer one this node was frozen, and what a seal's peers last said is out of date.
+constexpr Nanos kLongestGap = 1s;
+constexpr Nanos kTimeToAskPeers = 600ms;
+}  // namespace
 
 std::optional<Nanos> Warden::due_in(const Case& absent) const {
   const Custody& key = absent.key.custody;
@@ -55,9 +59,16 @@ void Warden::hand_over() {
     const Case& state = cases_.at(shard);
     return env_.clock.steady() - state.key_since < lease_after(state.key.custody);
   };
+  const Nanos now = env_.clock.steady();
+  const Nanos last = std::exchange(handovers_seen_at_, now);
   for (auto& [shard, state] : cases_) {
     if (!is_due(state)) continue;
     handover_timer_->set(kTick);
+    if (now - std::max(last, state.key_since) > kLongestGap &&
+        rule_holds("ask-again-after-a-freeze")) {
+      handovers_held_until_ = now + kTimeToAskPeers;
+    }
+    if (now < handovers_held_until_) continue;
     const StandIn::Shard& configured = group_.shards.at(shard);
     if (state.is_writing || !companion_that_stays(shard).empty() ||
         !obstacle_to_moving(shard).empty() || is_leased(shard) ||
