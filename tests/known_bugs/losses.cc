@@ -92,7 +92,7 @@ TEST(KnownBug, AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard) {
 Status start_drill(Cluster& cluster) {
   history::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
   TRY(cluster.desk().await<Result<history::DrillStatus>>(
-      [&](auto done) { drill.start(std::nullopt, done); }));
+      [&](const auto& done) { drill.start(std::nullopt, done); }));
   return {};
 }
 
@@ -119,14 +119,14 @@ TEST(KnownBug, AKilledPromotionDoesNotStopTheHistory) {
   const auto points = [&] {
     history::SiteDrill drill(cluster.console("west").env(), config, "west");
     return cluster.desk()
-        .await<history::DrillStatus>([&](auto done) { drill.inspect(done); })
+        .await<history::DrillStatus>([&](const auto& done) { drill.inspect(done); })
         .points;
   };
   {
     const Nanos at = points().at(1).unix_ms() * 1ms;
     history::SiteDrill killed(cluster.console("west").env(), config, "west");
     ASSERT_OK(cluster.desk().await<Result<history::Reservation>>(
-        [&](auto done) { killed.reserve(at, true, done); }));
+        [&](const auto& done) { killed.reserve(at, true, done); }));
   }
   cluster.run_for(1s);
   const std::size_t before = points().size();
