@@ -22,7 +22,7 @@ void Auditor::begin_drill(Nanos age) {
 void Auditor::read_drill() {
   if (started_.node_of.empty()) return;
   for (const auto& [name, part] : *drill_parts_) {
-    if (!history::has_shard(started_.point, part.shard)) {
+    if (!history::has_shard(started_.point, part.shard) && !started_.node_of.contains(part.shard)) {
       cluster_.oracle().check_may_lack(started_.point.cut(), part);
       continue;
     }

@@ -63,12 +63,18 @@ Status survive_a_disaster(Mayhem& m) {
   // It has not heard that it was deposed, and would take the command for a word that it was not.
   if (console.status().epoch.number() < cluster.oracle().epoch().number())
     return cluster.oracle().verdict();
+  std::set<std::string> gone;
   for (int attempt = 1; attempt <= kAttempts; ++attempt) {
     const bool is_last_resort = attempt == kAttempts && !is_promotable;
     console.begin_promotion(
-        false, {}, is_last_resort ? admin::Image::kBeforeRejoin : admin::Image::kCommitted);
+        false, gone, is_last_resort ? admin::Image::kBeforeRejoin : admin::Image::kCommitted);
     TRY(cluster.await("the promotion's end", [&] { return !console.is_busy(); }, 120s));
     if (console.outcome()) return await_every_part(m, site);
+    if (console.outcome().error().message.contains("add --without-node")) {
+      for (const std::string& node : cluster.config().nodes_of(site)) {
+        if (!cluster.machine(node).is_running()) gone.insert(node);
+      }
+    }
     cluster.run_for(1s);
   }
   TRY(cluster.oracle().verdict());
