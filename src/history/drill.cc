@@ -77,28 +77,14 @@ void Drill::read(const Extent& extent, Callback<Result<Bytes>> done) {
   auto on_read = [self = shared_from_this(), extent,
                   done = std::move(done)](Result<Bytes> content) mutable {
     const bool is_lost = !content && content.error().code == store::kBadBlock;
-    is_lost && self->partner_ ? self->read_with_partner(extent, std::move(done))
-                              : done(std::move(content));
+    if (!is_lost || !self->partner_) return done(std::move(content));
+    self->partner_->read_with(
+        *self->snapshot_, extent,
+        [self, done = std::move(done)](Result<Bytes> whole) mutable { done(std::move(whole)); });
   };
   snapshot_->warm(extent, [this, extent, on_read = std::move(on_read)](const Status&) mutable {
     snapshot_->read(extent, store::OnBad::kFail, std::move(on_read));
   });
-}
-
-void Drill::read_with_partner(const Extent& extent, Callback<Result<Bytes>> done) {
-  const Extent cells = store::whole_cells(extent);
-  auto trim = [self = shared_from_this(), extent, cells,
-               done = std::move(done)](const Result<Bytes>& content) mutable {
-    done(content ? content->substr(extent.offset - cells.offset, extent.length) : content);
-  };
-  snapshot_->run(
-      cells.length,
-      [cells](View& view, store::Image& image) {
-        return view.read(image, cells, store::OnBad::kMark);
-      },
-      [this, cells, trim = std::move(trim)](Result<Bytes> own) mutable {
-        own ? partner_->fill_in(cells, std::move(*own), std::move(trim)) : trim(own);
-      });
 }
 
 std::shared_ptr<nbd::Export> Drill::open(VolumeId volume, std::uint64_t size,

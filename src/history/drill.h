@@ -26,7 +26,6 @@ class Drill : public std::enable_shared_from_this<Drill> {
   class Volume;
 
   void read(const Extent& extent, Callback<Result<Bytes>> done);
-  void read_with_partner(const Extent& extent, Callback<Result<Bytes>> done);
 
   std::shared_ptr<Snapshot> snapshot_;
   std::unique_ptr<PartnerView> partner_;

@@ -17,7 +17,9 @@ std::uint64_t bytes_of(const std::vector<Extent>& extents) {
 }  // namespace
 
 Measuring::Measuring(env::Loop& loop, store::Store& store,
-                     const std::shared_ptr<Snapshot>& snapshot, const compare::VolumeSizes& volumes)
+                     const std::shared_ptr<Snapshot>& snapshot,
+                     const std::shared_ptr<PartnerView>& partner,
+                     const compare::VolumeSizes& volumes)
     : timer_(loop.timer([this] {
         if (asker_) std::exchange(asker_, {})(found_);
       })),
@@ -25,10 +27,10 @@ Measuring::Measuring(env::Loop& loop, store::Store& store,
                    [this](const Error& stall) {
                      if (!has_ended()) found_ = std::unexpected(stall);
                    }),
-      comparer_(
-          loop, volumes,
-          compare::ask_of(loop, original_of(snapshot, store::OnBad::kFail).compared(), volumes),
-          compare::ask_of(loop, ship::Original(store).compared(), volumes), {}) {
+      comparer_(loop, volumes,
+                compare::ask_of(
+                    loop, original_of(snapshot, store::OnBad::kFail, partner).compared(), volumes),
+                compare::ask_of(loop, ship::Original(store).compared(), volumes), {}) {
   comparer_.set_most_read_bytes(kAheadBytes);
   step();
 }

@@ -2,6 +2,7 @@
 
 #include "history/protocol.h"
 #include "store/block.h"
+#include "store/cut_cells.h"
 
 namespace tidemark::history {
 namespace {
@@ -16,6 +17,14 @@ std::unique_ptr<PartnerView> PartnerView::of(env::Env env, const std::string& sh
   return node.empty() ? nullptr : std::make_unique<PartnerView>(env, shard, node, std::move(pin));
 }
 
+std::unique_ptr<PartnerView> PartnerView::of_snapshot(env::Env env, const std::string& shard,
+                                                      const std::string& node,
+                                                      std::uint64_t snapshot) {
+  proto::Pin pin;
+  pin.set_snapshot(snapshot);
+  return snapshot == 0 ? nullptr : of(env, shard, node, std::move(pin));
+}
+
 PartnerView::PartnerView(env::Env env, const std::string& shard, const std::string& node,
                          proto::Pin pin)
     : line_(env, shard, node),
@@ -25,6 +34,21 @@ PartnerView::PartnerView(env::Env env, const std::string& shard, const std::stri
         line_.hang_up();
         is_pinned_ = false;
       })) {}
+
+void PartnerView::read_with(Snapshot& own, const Extent& extent, Callback<Result<Bytes>> done) {
+  const Extent cells = store::whole_cells(extent);
+  auto trim = [extent, cells, done = std::move(done)](const Result<Bytes>& content) mutable {
+    done(content ? content->substr(extent.offset - cells.offset, extent.length) : content);
+  };
+  own.run(
+      cells.length,
+      [cells](View& view, store::Image& image) {
+        return view.read(image, cells, store::OnBad::kMark);
+      },
+      lifetime_.guard([this, cells, trim = std::move(trim)](Result<Bytes> marked) mutable {
+        marked ? fill_in(cells, std::move(*marked), std::move(trim)) : trim(marked);
+      }));
+}
 
 void PartnerView::fill_in(const Extent& extent, Bytes content, Callback<Result<Bytes>> done) {
   errands_.push_back({extent, std::move(content), std::move(done)});

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "history/line.h"
+#include "history/snapshot.h"
 
 namespace tidemark::history {
 
@@ -13,10 +14,14 @@ class PartnerView {
   // Null if `node` is empty.
   static std::unique_ptr<PartnerView> of(env::Env env, const std::string& shard,
                                          const std::string& node, proto::Pin pin);
+  // Also null if `snapshot` is zero.
+  static std::unique_ptr<PartnerView> of_snapshot(env::Env env, const std::string& shard,
+                                                  const std::string& node, std::uint64_t snapshot);
   PartnerView(env::Env env, const std::string& shard, const std::string& node, proto::Pin pin);
 
-  // Replaces the marks in `content`, which is whole cells. Fails with kBadBlock if any is left.
-  void fill_in(const Extent& extent, Bytes content, Callback<Result<Bytes>> done);
+  // Reads `own`, with the partner's content for its bad blocks. Fails with kBadBlock if any is
+  // left.
+  void read_with(Snapshot& own, const Extent& extent, Callback<Result<Bytes>> done);
 
  private:
   struct Errand {
@@ -26,6 +31,8 @@ class PartnerView {
     std::uint64_t passed = 0;
   };
 
+  // Replaces the marks in `content`, which is whole cells.
+  void fill_in(const Extent& extent, Bytes content, Callback<Result<Bytes>> done);
   void step();
   void read(const Extent& piece);
   void end_errand();
@@ -36,6 +43,7 @@ class PartnerView {
   std::deque<Errand> errands_;  // The first is under way.
   std::unique_ptr<env::Timer> step_timer_;
   std::unique_ptr<env::Timer> idle_timer_;  // A view costs the partner disk while it lasts.
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::history

@@ -38,10 +38,17 @@ void find_data(const std::shared_ptr<Snapshot>& snapshot, const Extent& rest, st
 
 }  // namespace
 
-ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnBad on_bad) {
+ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnBad on_bad,
+                           const std::shared_ptr<PartnerView>& partner) {
   ship::Original original;
   original.read = original.read_mended = [=](const Extent& extent, Callback<Result<Bytes>> done) {
-    snapshot->read(extent, on_bad, std::move(done));
+    auto on_read = [extent, own = std::weak_ptr(snapshot), other = std::weak_ptr(partner),
+                    done = std::move(done)](Result<Bytes> content) mutable {
+      const bool is_lost = !content && content.error().code == store::kBadBlock;
+      if (!is_lost || own.expired() || other.expired()) return done(std::move(content));
+      other.lock()->read_with(*own.lock(), extent, std::move(done));
+    };
+    snapshot->read(extent, on_bad, std::move(on_read));
   };
   original.data_runs = [=](const Extent& extent, std::size_t max_runs,
                            Callback<Result<std::vector<Extent>>> done) {
@@ -60,9 +67,9 @@ ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnB
 
 Sending::Sending(env::Env env, const std::string& shard, const std::shared_ptr<Snapshot>& snapshot,
                  const std::shared_ptr<Snapshot>& twin, const proto::Send& order,
-                 store::OnBad on_bad)
+                 store::OnBad on_bad, const std::shared_ptr<PartnerView>& partner)
     : timer_(env.loop.timer([this] { answer(); })),
-      sender_(env, original_of(snapshot, on_bad), order_of(shard, order, twin),
+      sender_(env, original_of(snapshot, on_bad, partner), order_of(shard, order, twin),
               [this](Status outcome) {
                 outcome_ = std::move(outcome);
                 timer_->set(0ns);
