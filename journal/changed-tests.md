@@ -328,7 +328,7 @@ with small packets, so it drops those too once a connection is greeted. Its asse
 | `test_the_benchmark_of_operations_checks_every_step` | The benchmark deletes the source's `disputed` files after its repair, as the runbook says. | It trusts a damaged file. If the source compared it before `verify` did, the switchover rightly refused. |
 | `test_it_is_not_attached_though_that_release_has_deleted_its_undo` | The set-up repeats 0.2.0's `snapshot delete` until no snapshot is left. | That release can refuse just after a promotion. |
 
-Neither changes a check. Nobody but their author has read them.
+Neither changes a check.
 
 ## More set-ups that raced
 
@@ -340,3 +340,15 @@ No check, limit, load or seed changed. The lead, who did not write these, has re
 | `test_backlog_and_half_filled_staging_open_whole` | The host is killed again if it left a cut half shipped. | [0.1.0 then stages nothing](bugs/set-ups-that-raced.md). |
 | `test_rejoin_sends_only_what_either_site_changed` | The link is cut once the source has heard of the last commit. | Otherwise it meets [N97](bugs/rejoin-resends-an-unheard-commit.md) by chance. That bug stays open, and its own test shows it every time. |
 | `test_durability.py`, `test_opening.py`, `test_lost_file_and_added_host.py` | Their waits for an export go on if the connection is refused. | By reading: libnbd's error ended the wait at its first try. A failed read is still a failure. |
+
+## A second reader for four changes
+
+By reading, by someone who wrote none of them.
+
+| Test | Verdict |
+|---|---|
+| `Homecoming.TakesBackNoRecord…` | As strict. The refusal is checked as before. The old last step assumed that the second tail reaches the seal. If none does, the new one fails. |
+| The benchmark's dispute (47901455) | As strict. The files go only after the repair and a clean `verify`, which is the runbook's step. |
+| `test_it_is_not_attached_though_that_release…` (47901455) | As strict. It now also demands that no snapshot is left. |
+| `needless_stand_ins` (df728840) | Looser, with cause, and narrow: a standby node must have logged that it refused that very shard. A false verdict of starvation there would pass, as a false "disk is slow" already did. |
+| `StaleClients.*` (3556f69d) | Stricter for the product: the frozen owner must now give no answer. Looser for the oracle: the injected answer skips `Ownership::pester`, so no test shows that its requests can catch a real stale owner. |

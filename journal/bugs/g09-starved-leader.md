@@ -8,6 +8,7 @@ p99 reached 1.8 s. Once, a leader's silent power cut cost 6.7 s of lag, though t
 | Tried | Seen |
 |---|---|
 | The simulator, five hosts, light load. The leader runs 3 ms of each 5, 5 of 15, or 10 of 40. | At least 120 of 121 cuts complete, as with a starved follower. The lag peaks at 50 to 115 ms. |
+| The simulator, three hosts, sleeps of under 50 ms. | With 2 to 11% of the time it kept the lead, and the lag peaked at 0.4 s. With about 1% it lost the lead, at 1.5 to 1.9 s. |
 | A lab of five hosts at 500 writes a second. The leader is cut off, alone or with each member of etcd in turn. | The lag peaks at 3.2 to 3.3 s, in four tries. |
 
 Both may need a load near the link's capacity. A leader steps down only for timers that are over 50 ms late (`site/stalls.h`), which a stolen core need not cause.

@@ -10,4 +10,4 @@ name](w20-dead-clients-write.md#through-a-proxy-l16).
 
 **Fix.** None yet: [an attempt](w20-dead-clients-write.md#one-rule-for-both-sockets-k26-k33) was undone. It is [open](open.md).
 
-**Test.** None of this route, as the guest has no udev. `test_a_connected_reader_leaves_the_engine_connected` shows what a reader does.
+**Test.** `test_a_probe_of_a_mapped_device_leaves_the_engine_connected`, a known bug's. The guest has no udev, so a client on the Unix socket plays the device and its probe. It shows the inferred cause, not the growth.

@@ -23,4 +23,5 @@ On XFS, `setup/xfs_room` also parts those files and the superblock from a copy a
 
 **Tests.** `test_a_journal_that_was_copied_in_use_fails_no_write`, `test_a_write_to_shared_blocks_waits_for_room`.
 
-**Left,** by reading. A superblock that is still shared when no block at all is free stops the shard until there is room.
+**Left.** A superblock that is still shared when no block at all is free stops the shard until there is room: `test_a_shard_outlasts_a_full_disk_after_its_superblock_was_copied`, a known bug's.
+It took a node with no reserve, and plain writes to use up the 48 KiB that XFS refuses to `fallocate`. To repeat the whole save would be wrong: if the second slot is torn, the first is the only sound one.

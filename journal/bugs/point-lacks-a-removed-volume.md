@@ -20,7 +20,7 @@ and a removal counts for today's databases of the volumes that it was with at th
 so the points of a backlog that waited then go by the new key.
 
 **Left.** 0.2.0 did not store a removed volume's database, so its name decides, as it does by default. To count it for every database would bar ordinary rollbacks.
-If 0.2.0 removed its whole shard, no copy is left to name it.
+If 0.2.0 removed its whole shard, no copy is left to name it. `test_a_point_is_not_whole_without_a_volume_of_any_name`, a known bug's, shows the first.
 
 **Test.** `RemovedVolume.OnlyAPointThatHadItIsRefused`, and `test_a_point_that_has_lost_a_volume_is_withheld`.
 

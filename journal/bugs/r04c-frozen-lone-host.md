@@ -42,3 +42,10 @@ all take the node's state in one turn of its loop, and would each have to wait. 
 
 **Left.** Two freezes that go unnoticed: under 2 s, or in a site of over three nodes until the wall clock is set (`TwoFrozenNodesOfALargeSiteUnderstateNoLag`). By reading, so do two of source hosts
 in cuts that they had dated and not yet shipped.
+
+## A frozen node's own metrics (N139)
+
+**Found by** the same tester. One of two standby nodes froze for 8 s. Its metrics then understated the lag by that, just after it woke, and again as its partner restarted.
+
+The fix above ended the second: the finder's script sees 7 wrong figures in place of 17, all in the first half second. **Left:** until it has surveyed again, a lookout serves its last view, aged by a clock that missed
+the freeze. To serve no lag from an earlier view would drop the series at each slow survey. `AFrozenNodesMetricsUnderstateNoLag` is a known bug's.

@@ -43,3 +43,4 @@ writes and shipping alike, and a mirrored host that is starved steps aside as be
 
 **Left.** By reading, a host can still outrun its shipping if it writes more than one unhindered core compresses at the lightest level, or if its disk reads a backlog slower
 than it takes writes. The only cures are to slow its writes or to ship from a neighbour's tail.
+`AHostThatShipsSlowlyAtAnyPriorityHoldsNoImageBack`, a known bug's, shows it with jobs of 300 ms at either priority: 426 of 450 writes were answered, and the lag reached 42 s in 45.

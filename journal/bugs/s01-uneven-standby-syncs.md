@@ -16,3 +16,16 @@ did not show the bug: it needs a load that shrinks the window first, and an outa
 The case lost 0 s in one run. In another, at a load average over 100, it lost 20 s, and the standby's syncs stood still for seconds.
 
 **Cost.** One more small message for each batch. Shipping's version 3 is unreleased, and keeps its number.
+
+## Syncs that stand still for seconds (K54)
+
+In the simulator both standby disks stalled again and again, and worked for a short spell in between. A commit needs several disk jobs in a row, so short spells add the stalls up.
+
+| Each stall, up to | Each spell, up to | Greatest lag in a minute |
+|---|---|---|
+| 3 s | 200 ms | 3 s |
+| 3 s | 20 ms | 10 s |
+| 5 s | 20 ms | 18 s |
+| 3 s | 2 ms | 42 s |
+
+That would explain the 20 s. `StandbyDisksThatStallOftenHoldNoImageBack`, a known bug's, has the last row. Only fewer syncs in a commit would help.

@@ -45,6 +45,8 @@ So at the first commit after a strike it has no earlier image of that volume, by
 **Cost.** On a link so slow that batches queue for over 100 ms, a race takes about 2 s of the shard's share, or 256 KiB, at most every 8 s and in the end every 64 s.
 
 **Left.** By reading, a route is not suspected while the shard only compares digests, or while no other shard writes, so that the pacer fits the whole window to it.
+A tester saw the latter once. In the simulator a lone writer left its thin route in every try with a round trip of up to 240 ms. At 300 ms it sometimes stayed, and at 400 ms it did, with other writers too:
+the lag reached 40 s in 45, against 0.4 s on a sound route. The likely cause is that a queue counts only above half the round trip, and the pacer keeps it below that. `AThinRouteOnALongLinkHoldsNoImageBack` is a known bug's.
 
 ## A host that is over 250 ms from its leader (K47)
 

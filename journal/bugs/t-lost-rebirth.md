@@ -22,4 +22,8 @@ Lowering `reborn_as` with the config would let a blank file pass for the volume:
 
 **What is left** (read, not run). A copy that replaces its file for a lost birth only after it has entered the epoch, or whose config
 lacks the volume at that moment, does not protect it until the next epoch or a rebuild. Status says so.
-One try on real processes did not show it (K56): a shard was removed, added and removed again while the standby was away, and a reload followed the rejoin. The first route was not tried, and no fix was.
+One try on real processes did not show it (K56): a shard was removed, added and removed again while the standby was away, and a reload followed the rejoin.
+
+The simulator shows the second route, and it needs no rebirth: `ARejoinProtectsAVolumeThatItsConfigLacked`, a known bug's. The source takes the removal of a volume, and the standby is promoted before it hears of that.
+After the rejoin and a `reload`, the old owner's copy still lacks the volume. With a whole shard in place of the volume it did not show. In one try with a rebirth, a `reload` before the rejoin avoided it.
+To note such a file as refilled would be wrong, as the rejoin's comparison has passed it over. A fix must begin a first copy of that volume.

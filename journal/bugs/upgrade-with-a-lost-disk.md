@@ -19,7 +19,8 @@ the same file, which is the leader's own test for the first config. Its disk is 
 Test: `Detach.AHostThatHasNeverRunJoinsByItself`.
 
 **Left.** A node that 0.1.0 started on an empty disk, and that was stopped before it stored the verdict, still waits. Its folder cannot be told from another group's,
-and the log names the way out.
+and the log names the way out. That is the file that vouches for the folder, not a `reload`. The gap is one save wide: with the other nodes or etcd paused, four tries each ended before it or after it.
+So `test_a_disk_that_was_lost_just_before_the_upgrade_is_called_lost`, a known bug's, takes the verdict out of a real superblock.
 
 **Cost.** One more read of etcd in each round of a search for a config, if a shard is no member.
 

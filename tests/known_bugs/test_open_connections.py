@@ -23,6 +23,18 @@ def test_a_connected_reader_leaves_the_engine_connected(lab: Lab) -> None:
         engine.pwrite(MAIL, 0)
 
 
+@shows("N85: udev's probe of a mapped device ends an engine's TCP connection.")
+def test_a_probe_of_a_mapped_device_leaves_the_engine_connected(lab: Lab) -> None:
+    """The guest has no udev, so a client plays the device: it holds the Unix socket, and reads."""
+    small_lab(lab, hosts=1, no_start=True)
+    start_with_port(lab, "nbd_address", 10809)
+    device = connect(f"nbd+unix:///db000.data?socket={lab.dir}/data/east-0/nbd.sock")
+    engine = lab.connect("east", "db000.data")
+    device.pread(BLOCK, 0)
+    with promise():
+        engine.pwrite(MAIL, 0)
+
+
 @may_show("K25: a cut tears a large write that waits for a full disk.")
 def test_no_cut_tears_a_write_that_waits_for_a_full_disk(lab: Lab) -> None:
     small_lab(lab, hosts=1, standby_nodes=1, volume_size="64MiB", disk_size="400MiB")

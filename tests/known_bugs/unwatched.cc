@@ -1,5 +1,6 @@
 // Faults that look like something else to the nodes. test_open_unwatched.py says why each fails.
 #include "simulator/tests/scenario.h"
+#include "watch/lookout.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -34,6 +35,24 @@ TEST(KnownBug, TwoFrozenNodesOfALargeSiteUnderstateNoLag) {
   cluster.run_for(3s);
   SCOPED_TRACE("the promise");
   EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h), 27s);
+}
+
+TEST(KnownBug, AFrozenNodesMetricsUnderstateNoLag) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  fake::Machine& machine = cluster.machine("west-0");
+  config::Config config = cluster.config();
+  config.nodes.at("west-0").http_address.emplace();
+  watch::Lookout lookout(machine.env(), config, config.nodes.at("west-0"), [](watch::View&) {});
+  cluster.network().partition("east", "west");
+  cluster.run_for(3s);
+  machine.pause();
+  machine.clock().freeze(1min);
+  cluster.run_for(1min);
+  machine.resume();
+  const watch::View view = lookout.look(watch::Lookout::Viewer::kScraper);
+  SCOPED_TRACE("the promise");
+  EXPECT_GE(view.outlook ? view.outlook->here.lag.value_or(1h) : 1h, 1min);
 }
 
 TEST(KnownBug, NoCutPassesASealThatWasBrokenWhileItsPeersLackedEtcd) {
