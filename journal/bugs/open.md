@@ -12,12 +12,13 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K16 | [Another group's folder](shard-of-another-group-is-promoted.md) still passes if it was copied in before the upgrade, or while etcd is silent or empty. The other copy keeps the group's data. | `test_a_trials_folder_is_not_taken_beside_an_empty_etcd` |
 | K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. A fix barred ordinary failovers, and was undone. | `test_a_promotion_is_not_repeated_on_a_backup_of_etcd` |
 | K5 | If etcd is put back twice, so that it [forgets a handover](forgotten-handover-and-a-changed-heir.md) and then that the old owner served again, the heir serves without those later writes. They are set aside. | `test_an_heir_that_slept_loses_no_write`, `AConfirmedHeirDoesNotServeWithoutTheOldOwnersLaterWrites` |
-| K20 | Two nodes answer for a shard that [went alone unseen](forgotten-going-alone.md), if etcd is then put back while it reaches neither a peer nor the standby. By reading, a cut then also passes its writes on [a stale seal](r04b-seal-broken-unseen.md). | `test_a_shard_that_went_alone_unseen_is_not_handed_over`, `test_no_cut_passes_a_seal_that_was_broken_unseen` |
-| N4 | [A page of checksums](checkpoint-gives-up-a-checksum-page.md) is still lost if what lies below it is damaged too, or cannot tell its versions apart. So are the writes below it that a backlog holds by reference. | None |
+| K20 | Two nodes answer for a shard that [went alone unseen](forgotten-going-alone.md), if etcd is then put back while it reaches neither a peer nor the standby. A cut can also pass its writes on [a stale seal](r04b-seal-broken-unseen.md), even with the link up. | `test_a_shard_that_went_alone_unseen_is_not_handed_over`, `test_no_cut_passes_a_seal_that_was_broken_unseen`, `test_no_cut_passes_a_shard_that_went_alone_beside_a_hung_leader` |
+| N4 | [A page of checksums](checkpoint-gives-up-a-checksum-page.md) is still lost if what lies below it is damaged too, or cannot tell its versions apart. So are the writes below it that a backlog holds by reference. | `ADamagedPageOfChecksumsAndOneBadBlockLoseNoOtherBlock` |
 | N92 | After an empty etcd, a shard that was [detached while it served](stale-node-undoes-a-detach.md) must be detached again. | `TheDetachOfAShardThatServesOutlastsAnEmptyEtcd` |
-| N104 | A [removed](removed-shard-awaits-nothing.md) host's files can still lack answered writes with no warning, if it ran 0.2.0, or crashed while etcd was down or just after its first write in a while. | None |
+| N104 | A [removed](removed-shard-awaits-nothing.md) host's files can still lack answered writes with no warning, if etcd was emptied or put back since it crashed. | `ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied` |
 | N105 | `attach` still serves [half a rollback that 0.2.0 promoted](promoted-half-rollback-of-0.2.0.md) if that release has since restored the shard, or deleted the undo of a detached database. It left no other sign. | None |
-| N110 | By reading, a stand-in on a leader that has missed the reload which [added a shard](cuts-outrun-a-new-shard.md) to a database can ship cuts for 1 s before the standby knows of that shard. | None |
+| N110 | A stand-in ships a database's cuts before the standby knows of [a shard that was added to it](cuts-outrun-a-new-shard.md), for as long as its leader lacks that reload. | `AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard` |
+| N82 | [A second drill](second-drill-beside-a-written-one.md) can start beside a written one, on a copy that was away and has not met the other since. | `NoSecondDrillStartsOnACopyThatNeverMetTheFirst` |
 | K10 | An unmirrored host that is [reset to a disk snapshot](w29-disk-from-the-last-moment.md) serves without all writes since it last reached another machine. No complete fix is known. | `test_an_old_disk_is_noticed_after_an_outage_of_etcd_and_the_link` |
 | K26 | [A dead client's delayed write](w20-dead-clients-write.md) lands over its successor's, through a proxy that ends at the Unix socket. A fix ended sound programs' connections, and was undone. | `test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one` |
 | K18 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) within one cut break the order. No check of clocks can tell. | `test_clock_faults_that_cancel_break_no_order`, whose seeds show it only on some commits |
@@ -32,6 +33,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. On another build, seed 313 ended with unmended blocks after a file was swapped. None is traced. | None: seeds move with the code |
 | N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. | None |
 | N63 | A point still passes for whole [though it lacks a volume that 0.2.0 removed](point-lacks-a-removed-volume.md), if that went with its whole shard or was not named after its database. The points of a backlog that waited during a reload go by the new `database` keys. | None |
+| N71 | By reading, `promote --at` a point within a settled dispute may take the copy that [`trust-volume`](trusted-volume-goes-back-at-a-move.md) had left different. | None |
 | N114 | [Two seeds](seeds-from-93000001.md) failed beside a rollback: 93000075 `--with moves`, and 1044 `--with rollback remove-host add-host`. By reading, the oracle is wrong in both, which is not confirmed. Seed 1054 with the latter never ends. | None: seeds move with the code |
 | K23 | [A repair by `verify`](repair-changes-snapshots.md) changes existing snapshots. A fix let a rollback bring the damage back, and was undone. | `test_a_repair_changes_no_snapshot` |
 
@@ -41,7 +43,8 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | K24 | `verify` needs a standby, so before a rejoin a promoted site's [second copies](local-copies-go-unchecked.md) are only scrubbed. | `test_verify_compares_a_promoted_sites_second_copies` |
 | K21 | [A lone host that was frozen](r04c-frozen-lone-host.md) understates the lag. | `test_a_frozen_lone_host_understates_no_lag` |
-| N134 | Two standby nodes that each freeze once in an outage understate the lag. | None |
+| N134 | Two nodes of a site that [freeze in turn](r04c-frozen-lone-host.md) understate the lag if neither notices: for under 2 s, or in a site of over three nodes. | `test_two_frozen_nodes_of_a_large_site_understate_no_lag` |
+| N139 | For a moment after a standby node was frozen, its metrics understate the lag. | None |
 | N116 | [The `limit` of 0.2.0](n51-n57-limit-lives-only-in-etcd.md) exits 0 against upgraded nodes, and does nothing. | `test_an_old_limit_works_or_fails` |
 
 ## Security
@@ -58,8 +61,11 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Bug | Test |
 |---|---|---|
 | N78 | `move`, `switchover` and `rollback` [stop databases, and then wait](commands-stop-mail-without-etcd.md), if the source's etcd fails just after they have tried it. | `test_a_switchover_is_cancelled_though_the_sources_etcd_has_failed_since` |
-| N113 | A failover can put a database's two shards [on two hosts](n25-split-database-on-both-hosts.md). Neither starts it, and it cannot be moved until the rejoin. | None |
-| N125 | By reading, a dead host's handover that falls [within a reload that moves its copy](move-beside-a-reload.md) leaves the shard unserved. | None |
+| N113 | A failover can put a database's two shards [on two hosts](n25-split-database-on-both-hosts.md). Neither starts it, and it cannot be moved until the rejoin. | `test_a_failover_keeps_a_database_on_one_host` |
+| N125 | A dead host's handover that falls [within a reload that moves its copy](move-beside-a-reload.md) leaves the shard unserved. | `test_a_host_that_dies_within_a_reload_that_moves_its_copy_is_handed_over` |
+| N127 | [A switchover beside a reload](reload-beside-a-switchover.md) can give a shard to the copy that the reload is giving up, and nobody serves it. | `test_a_switchover_chooses_no_copy_that_a_reload_gives_up` |
+| N140 | If a reload to `source_copies = 1` meets a handover and the standby then restarts, it [refuses the heir](seeds-from-95000001.md) until that is reloaded back. | `AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby` |
+| N142 | Amid such a reload, an owner whose local copy is away [waits](seeds-from-95000001.md) for the new config, or for `confirm`. | `AShardGoesAloneWhileOnlyTheStandbyHasEndedLocalCopies` |
 | N122 | After both sites restart, as in an upgrade, [all mail waits for `confirm`](waits-that-the-site-cannot-end.md) if one of two standby nodes is dead. | `test_a_source_serves_after_a_restart_with_a_dead_standby_node` |
 | N36 | By reading, a superblock that was [copied with reflinks](journal-shares-its-blocks.md) stops its shard while no block at all is free. | None |
 | N59 | A source node's first start after the upgrade [fails on a full XFS](no-start-on-a-full-xfs.md). | `test_an_upgraded_source_node_starts_on_a_full_xfs` |
@@ -77,13 +83,11 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| K49 | [A trim larger than the standby's free space](r04k-whole-image-on-a-full-disk.md) still holds up a promotion if only parted databases are left behind, or if it came before a restart. | `test_a_trim_of_a_parted_database_holds_no_promotion_up` |
-| N129 | `restore` fails for a shard with [a volume that no standby copy can hold](h07-volume-too-large.md), so its other databases stay down. | `test_a_growth_that_no_standby_can_follow_stalls_no_other_volume` |
+| K49 | [A trim larger than the standby's free space](r04k-whole-image-on-a-full-disk.md) still holds up a promotion if only parted databases are left behind. | `test_a_trim_of_a_parted_database_holds_no_promotion_up` |
 | N83 | With one standby copy, [a promoted site cannot roll back](promoted-site-cannot-roll-back.md) a served database until the rejoin. | `test_a_promoted_site_with_one_copy_rolls_back` |
-| N127 | A reload that races a switchover can end that with writes stopped, and hang. Running both again mends it. Seen three times, and not traced. | None |
+| N138 | After a switchover, `rollback` is refused past a volume that 0.2.0 added. | None |
 | K41 | `promote` can choose [a copy whose device hangs](promote-picks-hung-volumes.md) while nothing is to be written to it. | `test_no_shard_is_promoted_on_an_idle_device_that_hangs` |
-| K45 | By reading, `restore` gives up if [commits keep moving](g10-restore-under-moving-cuts.md). In the simulator, that of a detached shard can wait 30 s in vain. | None |
-| N132 | For a few seconds after a host hangs, `reload` says that it runs, and asks for `--yes` to give it a new address. | None |
+| K45 | [`restore`](g10-restore-under-moving-cuts.md) waits 30 to 75 s for a cut that cannot come, for a detached shard or while a stand-in needs `confirm`. By reading, it gives up if commits keep moving. | `test_the_restore_of_a_detached_shard_awaits_no_cut`, `test_a_restore_awaits_no_cut_while_the_stand_in_needs_a_word` |
 
 ## The recovery point stands still
 
@@ -92,6 +96,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K46 | [A thin route](t-bad-paths.md) goes unnoticed while no other shard writes, or, by reading, while the shard only compares. | None |
 | K47 | A host that is [over 0.6 s from its leader](t-bad-paths.md), or over 250 ms in a site of two, can hold the whole image back. `status` does not name a path that loses large packets. | `test_a_far_host_of_two_holds_no_image_back` |
 | N118 | A host that has [lost its peers](t-bad-paths.md) and also ships late can miss a patient cut, so the whole image falls behind. | `AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut` |
+| N136 | A source site with 80 ms round trips inside it [keeps no leader](slow-site-keeps-no-leader.md) once that has changed, and commits nothing. | `test_a_site_that_is_slow_all_over_keeps_a_leader` |
 | K48 | By reading, a host still holds the whole image back if it [writes more](r04m-slow-shipper.md) than one core compresses, or than its disk reads of a backlog. | None |
 | K50 | [A growth that neither standby copy can follow](h07-volume-too-large.md) stops its shard from shipping. `reload` refuses it unless both copies are away. A volume that was too large is copied only once both have room. | `test_a_growth_that_no_standby_can_follow_stalls_no_other_volume` |
 | K51 | Nothing commits while either site's etcd has no majority. | `test_cuts_commit_without_the_standbys_etcd` |
@@ -106,11 +111,12 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | K22 | [A rebuilt standby copy](rebuilt-copy-lacks-its-snapshots.md) regains no points. With `source_copies = 1`, [a rebuilt source node](source-snapshot-on-one-copy.md) regains no second copies of snapshots. `status` warns of both. | `test_a_point_outlasts_the_replacement_of_both_disks_in_turn` |
 | N97 | A rejoin [sends again](rejoin-resends-an-unheard-commit.md) what the standby committed just before the link was cut. | `test_a_rejoin_does_not_send_an_unheard_commit_again` |
-| N117 | A zeroing with `NO_HOLE` [leaves small holes](t-cut-tears-a-block.md) if other connections write over 1,024 separate places in its range meanwhile. | None |
 | K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | K60 | [A rollback's room](../rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
-| K64 | In the simulator, `exports` may give [a refused name](reload-leaves-a-copy-behind.md) just after a lossy restore. | None |
+| K64 | In the simulator, `exports` may give [a refused name](reload-leaves-a-copy-behind.md) just after a lossy restore. | `test_the_standby_gives_no_name_that_a_restore_has_ended` |
+| K40 | [A promotion that was killed](refused-promotion-stops-the-history.md) leaves the history without new points for ten minutes. | `AKilledPromotionDoesNotStopTheHistory` |
+| N141 | A parted database that gains a volume on a shard which was left behind earlier is [not taken back](seeds-from-95000001.md) by `promote --image newest`. It is withheld, but its volumes are of different moments. | `APartedDatabaseStillGoesBackAfterItGainsAVolumeOnAnotherHost` |
 
 ## Gaps in the tests
 
