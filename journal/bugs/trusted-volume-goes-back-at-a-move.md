@@ -38,4 +38,5 @@ the operator has vouched for it, and the comparison that follows sets any differ
 The copy now stores when its trust ended, and is the second choice for all that is older. `TrustedCopy.StaysTheSecondChoiceForASnapshotFromBeforeItsDisputeWasSettled` failed without that.
 
 **What is left.** `promote --at` chooses by `status`, which lacks that time. So it may still take the trusted copy for a point from within a dispute that has been settled.
+`APointFromWithinADisputeIsNotPromotedOnTheTrustedCopy` shows that. Not yet tried: `SiteDrill::await_holders` could leave such a copy unpledged while the other holds the point and is in step.
 A copy that is the only one to hold such a point or snapshot gives it in any case.

@@ -1,4 +1,6 @@
 // Open bugs that lose data, or a part of the past. test_open_losses.py says why each fails.
+#include "admin/promotion.h"
+#include "env/whole_file.h"
 #include "history/site_drill.h"
 #include "node/host.h"
 #include "simulator/tests/scenario.h"
@@ -109,30 +111,72 @@ TEST(KnownBug, NoSecondDrillStartsOnACopyThatNeverMetTheFirst) {
   EXPECT_FALSE(start_drill(cluster));
 }
 
-TEST(KnownBug, AKilledPromotionDoesNotStopTheHistory) {
+config::Config with_history() {
   config::Config config = config_of({.east_nodes = 1, .shards = 1});
-  config.history.window = 1min;
+  config.history.window = 5min;
   config.history.interval = 500ms;
-  Cluster cluster(1, config);
+  return config;
+}
+
+std::vector<history::proto::Point> points_of(Cluster& cluster) {
+  history::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
+  return cluster.desk()
+      .await<history::DrillStatus>([&](const auto& done) { drill.inspect(done); })
+      .points;
+}
+
+Status pledge(Cluster& cluster, const history::proto::Point& point) {
+  history::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
+  TRY(cluster.desk().await<Result<history::Reservation>>(
+      [&](const auto& done) { drill.reserve(point.unix_ms() * 1ms, true, done); }));
+  return {};
+}
+
+TEST(KnownBug, AKilledPromotionDoesNotStopTheHistory) {
+  Cluster cluster(1, with_history());
   ASSERT_OK(cluster.start(kLight));
   cluster.run_for(3s);
-  const auto points = [&] {
-    history::SiteDrill drill(cluster.console("west").env(), config, "west");
-    return cluster.desk()
-        .await<history::DrillStatus>([&](const auto& done) { drill.inspect(done); })
-        .points;
-  };
-  {
-    const Nanos at = points().at(1).unix_ms() * 1ms;
-    history::SiteDrill killed(cluster.console("west").env(), config, "west");
-    ASSERT_OK(cluster.desk().await<Result<history::Reservation>>(
-        [&](const auto& done) { killed.reserve(at, true, done); }));
-  }
+  ASSERT_OK(pledge(cluster, points_of(cluster).at(1)));
   cluster.run_for(1s);
-  const std::size_t before = points().size();
+  const std::size_t before = points_of(cluster).size();
   cluster.run_for(30s);
   SCOPED_TRACE("the promise");
-  EXPECT_GT(points().size(), before);
+  EXPECT_GT(points_of(cluster).size(), before);
+}
+
+TEST(KnownBug, APointFromWithinADisputeIsNotPromotedOnTheTrustedCopy) {
+  Cluster cluster(1, with_history());
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.run_for(5s);
+  cluster.machine("west-0").kill();
+  fake::Disk& disk = cluster.machine("west-0").disk();
+  Bytes junk = env::read_file(disk, "/data/shards/s0/volumes/s0.data", kMiB).value();
+  junk.replace(0, 4, "junk");
+  ASSERT_OK(env::replace_file(disk, "/data/shards/s0/volumes/s0.data", junk));
+  ASSERT_OK(env::replace_file(disk, "/data/shards/s0/trust-volume-s0.data", ""));
+  cluster.hosts().start("west-0");
+  cluster.world().run_for(15s);  // The oracle objects to the file, and would end the run.
+  const history::proto::Point point = points_of(cluster).back();
+  ASSERT_OK(cluster.machine("east-0").disk().remove("/data/shards/s0/disputed"));
+  cluster.world().run_for(20s);
+  ASSERT_THAT(cluster.fresh_status("west").problems, testing::IsEmpty());
+  ASSERT_OK(pledge(cluster, point));
+  std::optional<admin::Promotion> promotion;
+  const auto epoch = cluster.desk().await<Result<wire::Epoch>>([&](const auto& done) {
+    promotion.emplace(cluster.console("west").env(), cluster.config(),
+                      admin::PromotionOptions{.site = "west", .back_to = point.cut()},
+                      admin::Promotion::Events{[](const auto&) { return true; }, done});
+  });
+  ASSERT_OK(epoch);
+  cluster.world().run_for(5s);
+  const auto volume = cluster.hosts().host(epoch->owners().at("s0"))->open("s0.data");
+  ASSERT_OK(volume);
+  const auto served =
+      cluster.desk().await<Result<Bytes>>([&](const auto& done) { (*volume)->read(0, 512, done); });
+  ASSERT_OK(served);
+  SCOPED_TRACE("the promise");
+  EXPECT_FALSE(served->starts_with("junk"));
 }
 
 }  // namespace
