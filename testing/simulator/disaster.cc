@@ -75,6 +75,12 @@ Status survive_a_disaster(Mayhem& m) {
         if (!cluster.machine(node).is_running()) gone.insert(node);
       }
     }
+    // The program acts on what the nodes hold, and not on a file that awaits its reload.
+    if (const config::Config held = cluster.hosts().held_config(site);
+        held.nodes_of(site) != cluster.config().nodes_of(site) &&
+        console.outcome().error().message.contains("no node that holds the cut")) {
+      cluster.edit(held);
+    }
     cluster.run_for(1s);
   }
   TRY(cluster.oracle().verdict());
