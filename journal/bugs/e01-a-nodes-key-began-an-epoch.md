@@ -22,6 +22,10 @@ With the two checks switched off, the door's test failed, and so did the seven o
 **Cost.** After a promotion the record is about 1 KB larger, in every commit, report and superblock. That was not
 measured. An unsigned epoch that only one node of a larger site knows fences nobody until `promote` is run again.
 
+**Tried for K32.** [A patch](../../experiments/open-bugs/only-signed-epochs.patch) lets no number of witnesses stand for an epoch's signature. The known bug's scenario then passed, and so did one test each of a site that 0.1.0 promoted
+and of a replaced authority. It is not kept, as it removes what `Warrants.TwoNodesPassAnUnsignedEpochOn` demands: a source that has a config would go on answering after a promotion by 0.1.0's command.
+That loses writes with no stolen key, where the bug needs two. It can be taken once upgrades from 0.1.0 end.
+
 ## Stand-ins
 
 **Cause.** Any source node could ship the shard of an owner that had been silent for 200 ms, with any content.

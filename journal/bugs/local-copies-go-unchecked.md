@@ -16,3 +16,7 @@ turn "the source is in doubt" into a repair of both standby copies.
 **Cost.** `verify` reads a fourth copy, and exits 1 if that is away, or if it or its owner still runs 0.2.0. The scrub's age in `status` waits for local copies too.
 
 **Tests.** `LocalCopyCheck.*`.
+
+**Tried for K24.** [A patch](../../experiments/open-bugs/verify-without-a-standby.patch) lets a comparison go on with only the second copy, pinned as a local copy is. The known bug's test then passed.
+A byte that was flipped in that copy was counted as a bad block by the end of the run. It still exits 1, as the dead site is "not compared". It came too late to be kept: a difference that no checksum
+decides, `--repair`, and an ordinary source whose standby is away were not tried. It is the one to finish.

@@ -23,4 +23,7 @@ A group that ran format 2, or has a node with no `marks.secret`, still has the p
 | Refuse to start with no secret | What 0.1.0 stored must open, and its bundles have none. |
 | Store a client's cell that looks like a public mark under a secret tag | Every reader of a volume must undo that, and a node of 0.2.0 or a program that reads the file does not. It turns an error into wrong bytes. |
 
+A fifth [was built](../../experiments/open-bugs/random-mark-key.patch): a new node with no secret draws a random key. The known bug's test then passed, and so did `test_a_node_with_a_secret_knows_the_marks_of_a_group_that_had_none`.
+It is not kept, for the second row's reason: each node and each replaced disk uses up one of the 256 keys for good. It also does nothing for a group that ran format 2.
+
 What would end it is a flag beside the data, in the journal, staging, the backlog, the link and the history: see [W40](w40-data-like-a-mark.md).

@@ -24,7 +24,9 @@ right in both runs. It now says that of any age over 1.5 s, once no etcd member 
 Adding 2 s to each lone figure would cover the first, and overstate every figure that `test_clocks.py` holds to 0.2%.
 
 **Still open (K21).** `ALoneHostThatWasJustFrozenUnderstatesNoLag` shows 0.4 s for a minute. The cure is to answer each question only after a new exchange with another machine. Status, metrics and the page
-all take the node's state in one turn of its loop, and would each have to wait. With etcd's whole seconds it would still miss a short freeze. That was not built.
+all take the node's state in one turn of its loop, and would each have to wait. With etcd's whole seconds it would still miss a short freeze. [A patch](../../experiments/open-bugs/compare-before-each-answer.patch) does that for `status`, with 300 ms of patience.
+The scenario and `FrozenHost.*` then passed. But a lone host's lag was unknown as soon as its etcd was stopped. By reading, it would always be unknown where etcd runs on the same machine.
+The node's own series in the metrics were not covered. Not kept.
 
 ## Two nodes that froze in turn (N134)
 
