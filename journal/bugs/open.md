@@ -16,7 +16,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N4 | [A page of checksums](checkpoint-gives-up-a-checksum-page.md) is still lost if what lies below it is damaged too, or cannot tell its versions apart. So are the writes below it that a backlog holds by reference. | `ADamagedPageOfChecksumsAndOneBadBlockLoseNoOtherBlock` |
 | N92 | After an empty etcd, a shard that was [detached while it served](stale-node-undoes-a-detach.md) must be detached again. | `TheDetachOfAShardThatServesOutlastsAnEmptyEtcd` |
 | N104 | A [removed](removed-shard-awaits-nothing.md) host's files can still lack answered writes with no warning, if etcd was emptied or put back since it crashed. | `ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied` |
-| N105 | `attach` still serves [half a rollback that 0.2.0 promoted](promoted-half-rollback-of-0.2.0.md) if that release has since restored the shard, or deleted the undo of a detached database. It left no other sign. | None |
+| N105 | `attach` still serves [half a rollback that 0.2.0 promoted](promoted-half-rollback-of-0.2.0.md) if that release has since restored the shard, or deleted the undo of a detached database. It left no other sign. | `test_half_a_rollback_is_not_attached_after_an_old_restore` |
 | N110 | A stand-in ships a database's cuts before the standby knows of [a shard that was added to it](cuts-outrun-a-new-shard.md), for as long as its leader lacks that reload. | `AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard` |
 | N82 | [A second drill](second-drill-beside-a-written-one.md) can start beside a written one, on a copy that was away and has not met the other since. | `NoSecondDrillStartsOnACopyThatNeverMetTheFirst` |
 | K10 | An unmirrored host that is [reset to a disk snapshot](w29-disk-from-the-last-moment.md) serves without all writes since it last reached another machine. No complete fix is known. | `test_an_old_disk_is_noticed_after_an_outage_of_etcd_and_the_link` |
@@ -29,12 +29,12 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N68 | Of [13 seeds with moves](seeds-from-91000001.md) that fail on 0.2.0, six leave a shard unserved or do not end. Three of those are not traced, and none was tried on the present code. | None |
-| N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. On another build, seed 313 ended with unmended blocks after a file was swapped. None is traced. | None: seeds move with the code |
-| N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. | None |
-| N63 | A point still passes for whole [though it lacks a volume that 0.2.0 removed](point-lacks-a-removed-volume.md), if that went with its whole shard or was not named after its database. The points of a backlog that waited during a reload go by the new `database` keys. | None |
-| N71 | By reading, `promote --at` a point within a settled dispute may take the copy that [`trust-volume`](trusted-volume-goes-back-at-a-move.md) had left different. | None |
-| N114 | [Two seeds](seeds-from-93000001.md) failed beside a rollback: 93000075 `--with moves`, and 1044 `--with rollback remove-host add-host`. By reading, the oracle is wrong in both, which is not confirmed. Seed 1054 with the latter never ends. | None: seeds move with the code |
+| N68 | Of [13 seeds with moves](seeds-from-91000001.md) that fail on 0.2.0, six leave a shard unserved or do not end. One is N140. The symptoms of the other five did not recur in [1,900 seeds](seeds-from-95000001.md), and three were never traced. | None: seeds move with the code |
+| N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. On another build, seed 313 ended with unmended blocks after a file was swapped. None is traced, or recurred in [8,400 seeds](seeds-from-95000001.md). | None: seeds move with the code |
+| N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. It did not recur in those 8,400. | None |
+| N63 | A point still passes for whole [though it lacks a volume that 0.2.0 removed](point-lacks-a-removed-volume.md), if that went with its whole shard or was not named after its database. The points of a backlog that waited during a reload go by the new `database` keys. | `test_a_point_is_not_whole_without_a_volume_of_any_name` |
+| N71 | `promote --at` a point within a settled dispute can take the copy that [`trust-volume`](trusted-volume-goes-back-at-a-move.md) had left different. | `APointFromWithinADisputeIsNotPromotedOnTheTrustedCopy` |
+| N114 | [Two seeds](seeds-from-93000001.md) `--with rollback remove-host add-host` failed: 1044, by reading through the oracle's fault, and 1054, which never ended. Neither was replayed, and [400 later ones](seeds-from-95000001.md) all ended. | None: seeds move with the code |
 | K23 | [A repair by `verify`](repair-changes-snapshots.md) changes existing snapshots. A fix let a rollback bring the damage back, and was undone. | `test_a_repair_changes_no_snapshot` |
 
 ## False reports
@@ -44,7 +44,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K24 | `verify` needs a standby, so before a rejoin a promoted site's [second copies](local-copies-go-unchecked.md) are only scrubbed. | `test_verify_compares_a_promoted_sites_second_copies` |
 | K21 | [A lone host that was frozen](r04c-frozen-lone-host.md) understates the lag. | `test_a_frozen_lone_host_understates_no_lag` |
 | N134 | Two nodes of a site that [freeze in turn](r04c-frozen-lone-host.md) understate the lag if neither notices: for under 2 s, or in a site of over three nodes. | `test_two_frozen_nodes_of_a_large_site_understate_no_lag` |
-| N139 | For a moment after a standby node was frozen, its metrics understate the lag. | None |
+| N139 | For half a second after a standby node [was frozen](r04c-frozen-lone-host.md), its metrics understate the lag. | `test_a_frozen_nodes_metrics_understate_no_lag` |
 | N116 | [The `limit` of 0.2.0](n51-n57-limit-lives-only-in-etcd.md) exits 0 against upgraded nodes, and does nothing. | `test_an_old_limit_works_or_fails` |
 
 ## Security
@@ -67,16 +67,16 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N140 | If a reload to `source_copies = 1` meets a handover and the standby then restarts, it [refuses the heir](seeds-from-95000001.md) until that is reloaded back. | `AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby` |
 | N142 | Amid such a reload, an owner whose local copy is away [waits](seeds-from-95000001.md) for the new config, or for `confirm`. | `AShardGoesAloneWhileOnlyTheStandbyHasEndedLocalCopies` |
 | N122 | After both sites restart, as in an upgrade, [all mail waits for `confirm`](waits-that-the-site-cannot-end.md) if one of two standby nodes is dead. | `test_a_source_serves_after_a_restart_with_a_dead_standby_node` |
-| N36 | By reading, a superblock that was [copied with reflinks](journal-shares-its-blocks.md) stops its shard while no block at all is free. | None |
+| N36 | A superblock that was [copied with reflinks](journal-shares-its-blocks.md) stops its shard while no block at all is free. | `test_a_shard_outlasts_a_full_disk_after_its_superblock_was_copied` |
 | N59 | A source node's first start after the upgrade [fails on a full XFS](no-start-on-a-full-xfs.md). | `test_an_upgraded_source_node_starts_on_a_full_xfs` |
 | N38 | [A dead host's shard](dead-hosts-bar-outlasts-its-reason.md) is never handed over if the host died before a rejoin with `start_unconfirmed`, in a switchover that was then cancelled, or with a bar that 0.2.0 wrote. | `test_a_host_that_may_start_unconfirmed_is_handed_over_after_the_rejoin` |
-| N85 | On a host with the mapper and udev, [a growth](growth-under-udev-ends-an-engine.md) ends an engine's TCP connection. | None but K33's |
+| N85 | On a host with the mapper and udev, [a growth](growth-under-udev-ends-an-engine.md) ends an engine's TCP connection. | `test_a_probe_of_a_mapped_device_leaves_the_engine_connected` |
 | K35 | By reading, a reload that removes a shard [waits on the loop](u06-role-changes-block-the-loop.md) for its store's jobs. A copy that takes an adopted file reads a folder there. All the node's shards wait, for ever on a hung disk. | `test_a_copy_takes_an_adopted_file_off_the_loop` |
 | K37 | With the link down, writes wait for `confirm` after a shard restarts with its local copy away, and just after a handover. So they do after the whole site restarts, which must stay: it may have been deposed. | `test_a_restarted_shard_writes_without_the_link_and_its_local_copy` |
 | K36 | A host's requests wait if both its mirrors and the source's etcd are down, even while the link is up. | `test_a_host_writes_without_its_mirrors_and_etcd` |
 | K63 | There is no handover while the link is down or has a backlog, or before a rejoin ends. No third copy is made. | `test_a_dead_hosts_shard_is_handed_over_without_the_link` |
 | K44 | A node's crash within [the freeze of a growth](growth-hangs-the-mapper.md) gives that kernel device errors instead of a pause. | `test_a_device_waits_through_a_crash_as_it_grows` |
-| K43 | A node that 0.1.0 started on an empty disk, and that was stopped at once, [waits for a `reload`](upgrade-with-a-lost-disk.md) after the upgrade. | None |
+| K43 | A node that 0.1.0 started on an empty disk, and that was stopped at once, [waits for the file that its log names](upgrade-with-a-lost-disk.md) after the upgrade, and is not called lost. | `test_a_disk_that_was_lost_just_before_the_upgrade_is_called_lost` |
 | K42 | [Sixty hosts that start on four cores](g08-redial-storm.md) take over 2 min. | `test_sixty_hosts_start_on_four_cores` |
 
 ## A command hangs or fails
@@ -93,17 +93,17 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| K46 | [A thin route](t-bad-paths.md) goes unnoticed while no other shard writes, or, by reading, while the shard only compares. | None |
+| K46 | [A thin route](t-bad-paths.md) goes unnoticed while no other shard writes, on a link whose round trip is 300 ms or more, or, by reading, while the shard only compares. | `test_a_thin_route_on_a_long_link_holds_no_image_back` |
 | K47 | A host that is [over 0.6 s from its leader](t-bad-paths.md), or over 250 ms in a site of two, can hold the whole image back. `status` does not name a path that loses large packets. | `test_a_far_host_of_two_holds_no_image_back` |
 | N118 | A host that has [lost its peers](t-bad-paths.md) and also ships late can miss a patient cut, so the whole image falls behind. | `AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut` |
 | N136 | A source site with 80 ms round trips inside it [keeps no leader](slow-site-keeps-no-leader.md) once that has changed, and commits nothing. | `test_a_site_that_is_slow_all_over_keeps_a_leader` |
-| K48 | By reading, a host still holds the whole image back if it [writes more](r04m-slow-shipper.md) than one core compresses, or than its disk reads of a backlog. | None |
+| K48 | A host still holds the whole image back if it [writes more](r04m-slow-shipper.md) than one core compresses, or than its disk reads of a backlog. | `test_a_host_that_ships_slowly_at_any_priority_holds_no_image_back` |
 | K50 | [A growth that neither standby copy can follow](h07-volume-too-large.md) stops its shard from shipping. `reload` refuses it unless both copies are away. A volume that was too large is copied only once both have room. | `test_a_growth_that_no_standby_can_follow_stalls_no_other_volume` |
 | K51 | Nothing commits while either site's etcd has no majority. | `test_cuts_commit_without_the_standbys_etcd` |
 | K52 | A host that dies with no mirrors stalls the whole image, which no fix can change. But a shard also [has none for a while](no-mirrors-after-a-change-of-volumes.md) after its volumes change. | `test_a_dead_host_with_no_mirrors_holds_no_image_back`, `AShardKeepsItsMirrorsWhenAVolumeGrows` |
-| N67 | A host whose network flaps held the whole image for 43 s, in 1 of 4 runs. On 0.2.0, seed 90003761 ends with a lost disk that is never restored. | None |
-| K54 | Stalls that were not traced: [a starved leader](g09-starved-leader.md), and [uneven standby syncs](s01-uneven-standby-syncs.md) (20 s). | None |
-| K56 | By reading, a copy that [replaces a volume's file](t-lost-rebirth.md) late does not protect it until the next epoch. One try did not show it. | None |
+| N67 | [A host whose network flaps](flapping-host.md) holds the whole image back, as it answers before it has mirrors again. On 0.2.0, seed 90003761 ends with a lost disk that is never restored. | `test_a_host_whose_network_flaps_holds_no_image_back` |
+| K54 | [Uneven standby syncs](s01-uneven-standby-syncs.md) add up, and stall the image. So did [a starved leader](g09-starved-leader.md), which could not be repeated. | `test_standby_disks_that_stall_often_hold_no_image_back` |
+| K56 | If the standby is promoted before it hears of a volume's removal, the old owner's copy [does not protect that volume](t-lost-rebirth.md) after the rejoin. `status` says so. | `test_a_rejoin_protects_a_volume_that_its_config_lacked` |
 
 ## Other broken promises
 
@@ -122,10 +122,10 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Gap |
 |---|---|
-| K70 | Random simulated runs [missed the removal](../attacks-on-the-handover.md) of three of eight rules of a handover. With rollbacks, 3 of 300 seeds failed. In one, two copies seemed to differ, which is not traced. |
-| K67 | Ten of [20,000 seeds](seeds-from-71000001.md) failed by the simulator's own faults, and no sweep of that size has run since. Seeds 128, 9000818 and 5005495 moved before their cause was confirmed. The simulated operator does not take three ways out that the product names. |
+| K70 | Random simulated runs [missed the removal](../attacks-on-the-handover.md) of three of eight rules of a handover, and were not tried against them again. |
+| K67 | No 20,000 seeds have run on this release: [8,400](seeds-from-95000001.md) ran before its last fixes. [Seeds 128, 9000818 and 5005495](seeds-from-71000001.md) moved before their cause was confirmed. |
 | K68 | `test_move.py` runs on an ext4 whose device is in memory, since 4 of 6 runs failed on a disk that other labs stalled. |
-| K72 | [Looser than they were](../changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. |
+| K72 | [Looser than they were](../changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. No test shows that `Ownership::pester` catches a real stale owner. |
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
-| K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. |
-| K74 | No tester has tried snapshots of volumes over 1 GiB, a history larger than memory, a scrub of days, or a restore with an older node. |
+| K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached took 53 min, against a goal of 45. |
+| K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |
