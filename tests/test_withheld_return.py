@@ -10,6 +10,7 @@ import pytest
 
 from harness import BIN, Lab, wait_until
 from harness.programs import Finished
+from steps import await_volume
 from test_disks import wait_for_problem
 
 MIB = 1 << 20
@@ -266,5 +267,9 @@ def test_a_site_rejoins_though_a_new_shards_second_copy_is_dead(lab: Lab, is_wip
     lab.start("west-2")
     kept = lab.dir / "data/east-1/shards/mbx009/salvage/epoch-1/mail.data.changes"
     wait_until(lambda: file.read_bytes()[-MIB:] != mail[-MIB:], "the west's image to replace it")
-    wait_until(lambda: kept.read_bytes() == mail, "all of it to be set aside")
+    # Its beginning may have crossed before the east was lost. Then the west's image has that.
+    image = await_volume(lab, "west", "mail.data@stale").pread(len(mail), 0)
+    crossed = len(os.path.commonprefix([bytes(image), mail])) // 4096 * 4096
+    wait_until(lambda: file.read_bytes() == image and kept.read_bytes()[crossed:] == mail[crossed:],
+               "all the rest to be set aside")
     assert "mail.data" not in lab.exports("west")

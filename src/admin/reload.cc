@@ -84,7 +84,9 @@ class Reload {
          removes_from_a_shard() ? std::array{source_, standby_} : std::array{standby_, source_}) {
       TRY(hand_out(site, *edition));
     }
-    return conclude(*edition);
+    TRY(conclude(*edition));
+    await_following_copies();
+    return {};
   }
 
   // The group took its first config meanwhile, as it does by itself. Nothing was changed.
@@ -566,6 +568,28 @@ class Reload {
     const Nanos deadline = desk_.now() + kLevellingPatience;
     while (desk_.look(standby_).committed_cut < next_cut && desk_.now() < deadline) {
       pause();
+    }
+  }
+
+  // Each is opened once more when the source calls with its new volumes, and meanwhile takes no
+  // order. That is over once it holds a cut from after this call.
+  void await_following_copies() {
+    if (changes_.empty() && removals_.empty()) return;
+    if (summarize(config_, standby_, before_[standby_]).state != State::kStreaming) return;
+    for (const Nanos began = desk_.now(); desk_.now() < began + options_.standby_patience;
+         desk_.sleep(kPollInterval)) {
+      const Nanos waited = desk_.now() - began;
+      const Answers answers = desk_.ask(standby_);
+      auto has_followed = [&](const proto::ShardStatus& copy) {
+        return !wire::is_member(answers.highest, copy.name()) ||
+               copy.phase() == proto::ShardStatus::STOPPED ||
+               (copy.phase() == proto::ShardStatus::RECEIVING && copy.is_in_step() &&
+                copy.has_lag_ns() && Nanos{copy.lag_ns()} < waited);
+      };
+      auto is_done = [&](const auto& node) {
+        return std::ranges::all_of(node.second.shards(), has_followed);
+      };
+      if (std::ranges::all_of(answers.nodes, is_done)) return;
     }
   }
 

@@ -18,6 +18,7 @@ struct ReloadOptions {
   bool leaves_stale_files = false;  // A shard may go though its files lack answered writes.
   bool is_dry_run = false;
   std::optional<ReloadPlan>* plan = nullptr;  // Gets it, once the nodes have checked the file.
+  Nanos standby_patience{};  // For the standby's copies to follow the source's new volumes.
 };
 
 // As mirror::read_lagging_files.
