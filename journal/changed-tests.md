@@ -353,6 +353,8 @@ By reading, by someone who wrote none of them.
 | `needless_stand_ins` (df728840) | Looser, with cause, and narrow: a standby node must have logged that it refused that very shard. A false verdict of starvation there would pass, as a false "disk is slow" already did. |
 | `StaleClients.*` (3556f69d) | Stricter for the product: the frozen owner must now give no answer. Looser for the oracle: the injected answer skips `Ownership::pester`, so no test shows that its requests can catch a real stale owner. |
 
+## A first copy that had begun to cross
+
 `test_a_site_rejoins_though_a_new_shards_second_copy_is_dead` failed once, under a first form of [the wait at the end of a reload](bugs/reload-returns-before-the-standby.md).
 It demanded that a whole file is set aside, and so assumed that none of it had crossed. What both sites have is rightly not set aside. It now demands that of all but the beginning
 that the promoted image has, and that the file ends equal to that image. With 3 s added before the disaster, that beginning was 256 to 512 KiB.
