@@ -357,4 +357,4 @@ By reading, by someone who wrote none of them.
 
 `test_a_site_rejoins_though_a_new_shards_second_copy_is_dead` failed once, under a first form of [the wait at the end of a reload](bugs/reload-returns-before-the-standby.md).
 It demanded that a whole file is set aside, and so assumed that none of it had crossed. What both sites have is rightly not set aside. It now demands that of all but the beginning
-that the promoted image has, and that the file ends equal to that image. With 3 s added before the disaster, that beginning was 256 to 512 KiB.
+that the promoted image has, and that the file ends equal to that image. With 3 s added before the disaster, that beginning was 256 to 512 KiB. The lead has read it, and agrees.

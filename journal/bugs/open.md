@@ -85,7 +85,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | K49 | [A trim larger than the standby's free space](r04k-whole-image-on-a-full-disk.md) still holds up a promotion if only parted databases are left behind. | `test_a_trim_of_a_parted_database_holds_no_promotion_up` |
 | N83 | With one standby copy, [a promoted site cannot roll back](promoted-site-cannot-roll-back.md) a served database until the rejoin. | `test_a_promoted_site_with_one_copy_rolls_back` |
-| N138 | After a switchover, `rollback` is refused past a volume that 0.2.0 added. | None |
+| N138 | After a switchover, `rollback` is refused past [a volume that 0.2.0 added](rollback-past-an-older-addition.md). | `test_a_volume_that_an_earlier_release_added_bars_no_rollback` |
 | K41 | `promote` can choose [a copy whose device hangs](promote-picks-hung-volumes.md) while nothing is to be written to it. | `test_no_shard_is_promoted_on_an_idle_device_that_hangs` |
 | K45 | [`restore`](g10-restore-under-moving-cuts.md) waits 30 to 75 s for a cut that cannot come, for a detached shard or while a stand-in needs `confirm`. By reading, it gives up if commits keep moving. | `test_the_restore_of_a_detached_shard_awaits_no_cut`, `test_a_restore_awaits_no_cut_while_the_stand_in_needs_a_word` |
 
