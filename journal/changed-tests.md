@@ -358,3 +358,16 @@ By reading, by someone who wrote none of them.
 `test_a_site_rejoins_though_a_new_shards_second_copy_is_dead` failed once, under a first form of [the wait at the end of a reload](bugs/reload-returns-before-the-standby.md).
 It demanded that a whole file is set aside, and so assumed that none of it had crossed. What both sites have is rightly not set aside. It now demands that of all but the beginning
 that the promoted image has, and that the file ends equal to that image. With 3 s added before the disaster, that beginning was 256 to 512 KiB. The lead has read it, and agrees.
+
+## A second reader for the oracle
+
+By reading, by someone who wrote none of [those mends](bugs/seeds-from-95000001.md). None has to be taken back.
+
+| Change | Verdict |
+|---|---|
+| A volume added after a parting | Nothing promises that a cut holds a later volume. But the old check met the very state that causes N141, so **random seeds no longer show that open bug**. Only its scenario does. It also does not ask that the volume came after the cut, only that no disk showed its shard there. Look at it again when N141 is fixed. |
+| A withheld volume that status calls unprotected | Follows from the manual: a failover withholds such a volume. A disk must still hold that cut, and only its content goes unjudged. |
+| A promoted volume that no client read before a rollback | Wider than its reason. Any content of the epoch before passes, not only the promoted cut's, also in cuts after the rollback, and it is left out of the check of order. That could hide a stale copy, but only of a part that nobody read first. It should ask for the promoted content. |
+| A second refusal after etcd forgets a handover | Sound: a refused name loses nothing, and the checks of owners and contents are unchanged. The excuse does not expire, so one needless renaming of that database could pass later in the run. |
+| A shard that stops as old with a sound disk | Looser too, and narrow: it needs a shard that the promoted cut lacked and that never served, or both a lost tail and an etcd that went back. |
+| The last promotion is tried again after a disk was replaced | As strict. A broken promise of the first try still fails the run. |
