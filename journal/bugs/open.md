@@ -125,7 +125,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K70 | Random simulated runs [missed the removal](../attacks-on-the-handover.md) of three of eight rules of a handover, and were not tried against them again. |
 | K67 | No 20,000 seeds have run on this release: [8,400](seeds-from-95000001.md) ran before its last fixes. [Seeds 128, 9000818 and 5005495](seeds-from-71000001.md) moved before their cause was confirmed. |
 | K68 | `test_move.py` runs on an ext4 whose device is in memory, since 4 of 6 runs failed on a disk that other labs stalled. |
-| K72 | [Looser than they were](../changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. No test shows that `Ownership::pester` catches a real stale owner. |
+| K72 | [Looser than they were](../changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. No test shows that `Ownership::pester` catches a real stale owner. The oracle excuses five more narrow cases, of which one hides N141 from random seeds. |
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached took 53 min, against a goal of 45. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |
