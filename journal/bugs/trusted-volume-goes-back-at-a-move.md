@@ -37,6 +37,7 @@ the operator has vouched for it, and the comparison that follows sets any differ
 **The past keeps the trusted content.** A snapshot that was taken during a dispute went back to being that copy's once the dispute was settled, so a rollback or a backup would read it there.
 The copy now stores when its trust ended, and is the second choice for all that is older. `TrustedCopy.StaysTheSecondChoiceForASnapshotFromBeforeItsDisputeWasSettled` failed without that.
 
-**What is left.** `promote --at` chooses by `status`, which lacks that time. So it may still take the trusted copy for a point from within a dispute that has been settled.
-`APointFromWithinADisputeIsNotPromotedOnTheTrustedCopy` shows that. Not yet tried: `SiteDrill::await_holders` could leave such a copy unpledged while the other holds the point and is in step.
-A copy that is the only one to hold such a point or snapshot gives it in any case.
+`promote --at` chooses by `status`, which lacks that time, and served the trusted content for such a point. It takes only a copy that is pledged, so the trusted one is now left unpledged
+while the other holds the point and is in step. `PointFromWithinADispute.IsNotPromotedOnTheTrustedCopy` failed without that.
+
+A trusted copy that is the only one in reach to hold a point or a snapshot still gives it, on the operator's word.

@@ -495,8 +495,20 @@ void SiteDrill::await_holders(bool is_pledge, Callback<Status> done) {
   proto::Request order;
   *order.mutable_reserve() = point.cut();
   order.set_is_pledge(is_pledge);
-  reserve_on(lines_where([&](const proto::State& state) { return holds(state, point); }), order,
-             std::move(done));
+  // A promotion takes any copy that is pledged.
+  auto is_compared = [&](const proto::State& state) {
+    return holds(state, point) && state.is_in_step() && !state.disk_hangs() &&
+           !may_be_uncompared(state, &point);
+  };
+  const Lines compared = lines_where(is_compared);
+  const Lines doubted =
+      lines_where([&](const proto::State& state) { return may_be_uncompared(state, &point); });
+  Lines holders = lines_where([&](const proto::State& state) { return holds(state, point); });
+  std::erase_if(holders, [&](const Line* line) {
+    return std::ranges::count(doubted, line) > 0 &&
+           std::ranges::count(compared, line->shard(), &Line::shard) > 0;
+  });
+  reserve_on(holders, order, std::move(done));
 }
 
 // A copy that was away or behind at the point can never have it, and is not needed. One whose

@@ -11,8 +11,6 @@ SCENARIOS = {
         "N104: only etcd knows whether a shard that does not serve has stopped cleanly.",
     "AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard":
         "N110: a stand-in greets by its leader's config, which may lack a new shard.",
-    "APointFromWithinADisputeIsNotPromotedOnTheTrustedCopy":
-        "N71: `promote --at` does not know that a copy was in dispute at that point.",
     "NoSecondDrillStartsOnACopyThatNeverMetTheFirst":
         "N82: a copy that was away knows of no drill until it has met the other.",
     "AKilledPromotionDoesNotStopTheHistory":

@@ -1,9 +1,11 @@
 // What happens to a history between `promote --at` and the rollback.
 #include <gmock/gmock.h>
 
+#include "env/whole_file.h"
 #include "history/layer.h"
 #include "history/tests/rig.h"
 #include "history/window.h"
+#include "simulator/tests/scenario.h"
 
 namespace tidemark::history {
 namespace {
@@ -109,6 +111,37 @@ TEST_F(Pledge, APointThatOneCopyWasAwayForIsPromotedFromTheOther) {
   EXPECT_EQ(rig.oracle().epoch().owners().at("s0"), "west-1");
   ASSERT_OK(rig.rejoin("east"));
   EXPECT_OK(rig.catch_up());
+}
+
+TEST(PointFromWithinADispute, IsNotPromotedOnTheTrustedCopy) {
+  config::Config config = simulator::config_of({.east_nodes = 1, .shards = 1});
+  config.history = with_history(5min).history;
+  Rig rig(1, config);
+  ASSERT_OK(rig.start(simulator::kLight));
+  ASSERT_OK(rig.catch_up());
+  rig.run_for(5s);
+  rig.machine("west-0").kill();
+  fake::Disk& disk = rig.machine("west-0").disk();
+  Bytes junk = env::read_file(disk, "/data/shards/s0/volumes/s0.data", kMiB).value();
+  junk.replace(0, 4, "junk");
+  ASSERT_OK(env::replace_file(disk, "/data/shards/s0/volumes/s0.data", junk));
+  ASSERT_OK(env::replace_file(disk, "/data/shards/s0/trust-volume-s0.data", ""));
+  rig.hosts().start("west-0");
+  rig.world().run_for(15s);  // The oracle objects to the file, and would end the run.
+  const proto::Point point = rig.inspect().points.back();
+  ASSERT_OK(rig.machine("east-0").disk().remove("/data/shards/s0/disputed"));
+  rig.world().run_for(20s);
+  ASSERT_THAT(rig.fresh_status("west").problems, testing::IsEmpty());
+  ASSERT_OK(rig.reserve(point));
+  const auto epoch = rig.promote_at(point.cut());
+  ASSERT_OK(epoch);
+  rig.world().run_for(5s);
+  const auto volume = rig.hosts().host(epoch->owners().at("s0"))->open("s0.data");
+  ASSERT_OK(volume);
+  const auto served =
+      rig.desk().await<Result<Bytes>>([&](const auto& done) { (*volume)->read(0, 512, done); });
+  ASSERT_OK(served);
+  EXPECT_FALSE(served->starts_with("junk"));
 }
 
 // a-failed-read-is-no-tear
