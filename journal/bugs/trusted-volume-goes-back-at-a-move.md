@@ -40,4 +40,7 @@ The copy now stores when its trust ended, and is the second choice for all that 
 `promote --at` chooses by `status`, which lacks that time, and served the trusted content for such a point. It takes only a copy that is pledged, so the trusted one is now left unpledged
 while the other holds the point and is in step. `PointFromWithinADispute.IsNotPromotedOnTheTrustedCopy` failed without that.
 
+A tester of these fixes saw that too, and that a copy no longer told the time once it served: after a failover, a rollback wrote the trusted content into the live volume.
+It now tells it in every role. The snapshot's test goes on through a failover, and failed there without that.
+
 A trusted copy that is the only one in reach to hold a point or a snapshot still gives it, on the operator's word.

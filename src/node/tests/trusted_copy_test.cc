@@ -74,10 +74,16 @@ TEST_F(TrustedCopy, StaysTheSecondChoiceForASnapshotFromBeforeItsDisputeWasSettl
   group.start("west-0");
   run_for(10s);
   ASSERT_THAT(group.look("west").problems, testing::IsEmpty());
-  const auto listed =
-      desk.await<history::SnapshotList>([&](const auto& done) { snapshots.list(done); });
-  EXPECT_THAT(listed.find("night").value().nodes_of.at("s0"),
-              testing::ElementsAre("west-1", "west-0"));
+  const auto holders = [&] {
+    const auto listed =
+        desk.await<history::SnapshotList>([&](const auto& done) { snapshots.list(done); });
+    return listed.find("night").value().nodes_of.at("s0");
+  };
+  EXPECT_THAT(holders(), testing::ElementsAre("west-1", "west-0"));
+  ASSERT_OK(group.fail_over());
+  run_for(5s);
+  ASSERT_EQ(group.look("west").node_of_shard.at("s0"), "west-0");
+  EXPECT_THAT(holders(), testing::ElementsAre("west-1", "west-0"));
 }
 
 TEST_F(TrustedCopy, IsComparedInABlockOfWhichAClientKeepsWritingAPart) {
