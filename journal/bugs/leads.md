@@ -10,6 +10,8 @@ Testers saw each of these once on 94721f9b or soon after, and had no time to rep
 | | A backlog on a link of 80 kB/s took 2.2 times the ideal. | |
 | clients | A node's restart 0.2 s after a device grew paused that database for 30 s. | `limit_waits` resets the kernel's timer before `tune` runs. |
 | | Trimming 24.6 MB of scattered blocks under a snapshot cost each standby copy 390 MB. | `read_pieces` saves 64 KiB for each. |
-| commands | Only read: one etcd member's clock stepping forward in an outage may make a small site's lag unknown. | The fix of N134 |
+| the fixes of data | `NO_HOLE` beside 2,000 other writes left up to 3 one-block holes in the file, against 380 or more before N117's fix. | |
+| | A site's crash and `confirm` leave needless `salvage/VOLUME.newer` files. | |
+| the fixes of commands | Only read: one etcd member's clock stepping forward in an outage may make a small site's lag unknown. | The fix of N134 |
 | upgrades | `verify` waits on a local copy that runs 0.2.0, and does not name the version. | |
 | | After a carry-back that 0.2.0 left interrupted, `status` advises `restore`. Following that and then `rejoin` lost nothing. | |

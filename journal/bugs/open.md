@@ -33,7 +33,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. On another build, seed 313 ended with unmended blocks after a file was swapped. None is traced, or recurred in [8,400 seeds](seeds-from-95000001.md). | None: seeds move with the code |
 | N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. It did not recur in those 8,400. | None |
 | N63 | A point still passes for whole [though it lacks a volume that 0.2.0 removed](point-lacks-a-removed-volume.md), if that went with its whole shard or was not named after its database. The points of a backlog that waited during a reload go by the new `database` keys. | `test_a_point_is_not_whole_without_a_volume_of_any_name` |
-| N71 | `promote --at` a point within a settled dispute can take the copy that [`trust-volume`](trusted-volume-goes-back-at-a-move.md) had left different. | `APointFromWithinADisputeIsNotPromotedOnTheTrustedCopy` |
 | N114 | [Two seeds](seeds-from-93000001.md) `--with rollback remove-host add-host` failed: 1044, by reading through the oracle's fault, and 1054, which never ended. Neither was replayed, and [400 later ones](seeds-from-95000001.md) all ended. | None: seeds move with the code |
 | K23 | [A repair by `verify`](repair-changes-snapshots.md) changes existing snapshots. A fix let a rollback bring the damage back, and was undone. | `test_a_repair_changes_no_snapshot` |
 
