@@ -371,3 +371,6 @@ By reading, by someone who wrote none of [those mends](bugs/seeds-from-95000001.
 | A second refusal after etcd forgets a handover | Sound: a refused name loses nothing, and the checks of owners and contents are unchanged. The excuse does not expire, so one needless renaming of that database could pass later in the run. |
 | A shard that stops as old with a sound disk | Looser too, and narrow: it needs a shard that the promoted cut lacked and that never served, or both a lost tail and an etcd that went back. |
 | The last promotion is tried again after a disk was replaced | As strict. A broken promise of the first try still fails the run. |
+
+`test_a_removed_host_that_is_cut_off_takes_no_write`, a test of an open bug, now removes its host with `--without-last-writes`, as N104's fix demands for one that is cut off.
+Its check is unchanged. The lead has read it, and agrees.
