@@ -374,3 +374,5 @@ By reading, by someone who wrote none of [those mends](bugs/seeds-from-95000001.
 
 `test_a_removed_host_that_is_cut_off_takes_no_write`, a test of an open bug, now removes its host with `--without-last-writes`, as N104's fix demands for one that is cut off.
 Its check is unchanged. The lead has read it, and agrees.
+
+The set-ups of `test_freeing_what_status_asks_for_is_enough…` and `test_a_restore_calls_no_older_image_the_promoted_one` now [wait for what they assumed](bugs/set-ups-that-raced.md). No check changed.

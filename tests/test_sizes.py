@@ -104,7 +104,7 @@ def test_freeing_what_status_asks_for_is_enough_for_all_of_a_nodes_shards(
         lab: Lab, mebibytes: int) -> None:
     lab.up(hosts=2, standby_nodes=1, databases=2, volume_size="32MiB", journal_size="4MiB",
            disk_size="1GiB")
-    lab.link("down")
+    lab.isolate_source()
     for volume in "db000.data", "db001.data":
         lab.connect("east", volume).pwrite(os.urandom(mebibytes * MIB), 0)
     lab.fill("west-0")

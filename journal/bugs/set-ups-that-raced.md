@@ -1,6 +1,6 @@
-# Two set-ups that raced (N131, K71)
+# Set-ups that raced (N131, K71)
 
-**Found by** a rehearsal of CI, in which each failed once. In both the product did right.
+**Found by** rehearsals of CI, in which each failed once.
 
 ## A site from a backup took the later config
 
@@ -23,3 +23,22 @@ Killing the host amid a large write left such a cut within four tries, and the s
 **What failed.** Slow syncs were the first guess. The first forced runs passed, as the large write was itself being staged.
 
 **Fix.** The set-up starts the host and kills it again if the standby holds such a cut.
+
+## An outage that was too short to close the channel
+
+`test_freeing_what_status_asks_for_is_enough…[24]` freed what `status` asked for, and one shard still had no room. In a loop, 1 run of 28 did so, and the sum ranged from 107 to 152 MiB.
+
+**Cause.** The link was down for about a second, so the channel outlived it. The source sent each write as it came, with no backlog to tell of, and the link delivered them all later.
+The test asked while they were still arriving. The standby cannot know of those, any more than of writes that are yet to be made, and asks for more once they have come.
+
+**What failed.** The first guess was that batches which are being unpacked go uncounted. They do, but that is 2 MiB or so here, and counting them changed nothing. A log of each batch showed the cause.
+
+**Fix.** The set-up waits until the channels have closed, so that the writes are a backlog. The sum was then 150 to 152 MiB in 32 runs of 32.
+
+## A copy was stopped before it had stored a commit
+
+`test_a_restore_calls_no_older_image_the_promoted_one` restored an image from before its first write.
+
+**Cause,** by reading. A copy is in step once it hears of a commit, and stores that up to 200 ms later. The set-up stopped it in between, so its last image was an earlier one, which the plan may rightly take.
+
+**Fix.** The set-up waits until the write is in that copy's file, which follows the storing.
