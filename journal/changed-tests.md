@@ -376,3 +376,4 @@ By reading, by someone who wrote none of [those mends](bugs/seeds-from-95000001.
 Its check is unchanged. The lead has read it, and agrees.
 
 The set-ups of `test_freeing_what_status_asks_for_is_enough…` and `test_a_restore_calls_no_older_image_the_promoted_one` now [wait for what they assumed](bugs/set-ups-that-raced.md). No check changed.
+Someone who did not write them found both tests wrong before, and as strict now. The second keeps a narrow race, if the copy has yet to store its very first image.

@@ -212,6 +212,7 @@ def test_a_restore_calls_no_older_image_the_promoted_one(lab: Lab) -> None:
            set="replication.mirrors=off")
     lab.connect("east", "db000.data").pwrite(b"old", 0)
     lab.wait_until_replicated()
+    lab.wait_until_on_every_copy()
     older = lab.volume_file("west-1", "mbx000", "db000.data")
     wait_until(lambda: older.read_bytes().startswith(b"old"), "west-1 to store that commit")
     lab.stop("west-1")

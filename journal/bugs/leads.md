@@ -13,5 +13,6 @@ Testers saw each of these once on 94721f9b or soon after, and had no time to rep
 | the fixes of data | `NO_HOLE` beside 2,000 other writes left up to 3 one-block holes in the file, against 380 or more before N117's fix. | |
 | | A site's crash and `confirm` leave needless `salvage/VOLUME.newer` files. | |
 | the fixes of commands | Only read: one etcd member's clock stepping forward in an outage may make a small site's lag unknown. | The fix of N134 |
+| changed tests | The space that `status` asks for leaves out batches that are being unpacked, about 2 MiB a shard. | `Receiver::waiting_bytes` |
 | upgrades | `verify` waits on a local copy that runs 0.2.0, and does not name the version. | |
 | | After a carry-back that 0.2.0 left interrupted, `status` advises `restore`. Following that and then `rejoin` lost nothing. | |
