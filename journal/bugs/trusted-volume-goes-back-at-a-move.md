@@ -44,3 +44,14 @@ A tester of these fixes saw that too, and that a copy no longer told the time on
 It now tells it in every role. The snapshot's test goes on through a failover, and failed there without that.
 
 A trusted copy that is the only one in reach to hold a point or a snapshot still gives it, on the operator's word.
+
+## After `promote --at`
+
+**Found by** the tester of the last fixes, twice.
+
+**A refusal that the fix brought.** If the compared copy's history was damaged, `promote --at` failed, though the trusted copy could go back. Taking that one unasked might serve
+wrong data, so the refusal stays, and now names the way: stop the node that has failed. `PointFromWithinADispute.IsRefusedWithAWayOut…` shows it.
+
+**Still open.** Only the pledge is withheld from the trusted copy. `Promoting::roll_back` takes it back in its own history all the same, and it becomes the second copy with the wrong block.
+A move or a restore then serves that. It could give up its image instead, as one that cannot go back does. That has not been tried.
+`NoSecondCopyGoesBackToWhatATrustedFileHeld` shows it.

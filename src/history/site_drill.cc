@@ -504,11 +504,18 @@ void SiteDrill::await_holders(bool is_pledge, Callback<Status> done) {
   const Lines doubted =
       lines_where([&](const proto::State& state) { return may_be_uncompared(state, &point); });
   Lines holders = lines_where([&](const proto::State& state) { return holds(state, point); });
-  std::erase_if(holders, [&](const Line* line) {
+  const std::size_t passed_over = std::erase_if(holders, [&](const Line* line) {
     return std::ranges::count(doubted, line) > 0 &&
            std::ranges::count(compared, line->shard(), &Line::shard) > 0;
   });
-  reserve_on(holders, order, std::move(done));
+  reserve_on(holders, order, [passed_over, done = std::move(done)](const Status& kept) mutable {
+    if (kept || passed_over == 0) return done(kept);
+    Error why = kept.error();
+    why.message +=
+        ". A copy that `trust-volume` may have left different at that point was passed over. To "
+        "take it, stop the node that has failed, and run this again";
+    done(std::unexpected(why));
+  });
 }
 
 // A copy that was away or behind at the point can never have it, and is not needed. One whose

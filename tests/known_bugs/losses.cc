@@ -1,4 +1,6 @@
 // Open bugs that lose data, or a part of the past. test_open_losses.py says why each fails.
+#include "admin/promotion.h"
+#include "env/whole_file.h"
 #include "history/site_drill.h"
 #include "node/host.h"
 #include "simulator/tests/scenario.h"
@@ -140,6 +142,40 @@ TEST(KnownBug, AKilledPromotionDoesNotStopTheHistory) {
   cluster.run_for(30s);
   SCOPED_TRACE("the promise");
   EXPECT_GT(points_of(cluster).size(), before);
+}
+
+TEST(KnownBug, NoSecondCopyGoesBackToWhatATrustedFileHeld) {
+  Cluster cluster(1, with_history());
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.run_for(5s);
+  cluster.machine("west-0").kill();
+  fake::Disk& disk = cluster.machine("west-0").disk();
+  Bytes junk = env::read_file(disk, "/data/shards/s0/volumes/s0.data", kMiB).value();
+  junk.replace(0, 4, "junk");
+  ASSERT_OK(env::replace_file(disk, "/data/shards/s0/volumes/s0.data", junk));
+  ASSERT_OK(env::replace_file(disk, "/data/shards/s0/trust-volume-s0.data", ""));
+  cluster.hosts().start("west-0");
+  cluster.world().run_for(15s);  // The oracle objects to the file, and would end the run.
+  const history::proto::Point point = points_of(cluster).back();
+  ASSERT_OK(cluster.machine("east-0").disk().remove("/data/shards/s0/disputed"));
+  cluster.world().run_for(20s);
+  ASSERT_THAT(cluster.fresh_status("west").problems, testing::IsEmpty());
+  ASSERT_OK(pledge(cluster, point));
+  std::optional<admin::Promotion> promotion;
+  const auto epoch = cluster.desk().await<Result<wire::Epoch>>([&](const auto& done) {
+    promotion.emplace(cluster.console("west").env(), cluster.config(),
+                      admin::PromotionOptions{.site = "west", .back_to = point.cut()},
+                      admin::Promotion::Events{[](const auto&) { return true; }, done});
+  });
+  ASSERT_OK(epoch);
+  cluster.world().run_for(5s);
+  ASSERT_EQ(epoch->owners().at("s0"), "west-1");
+  cluster.world().run_for(30s);
+  const auto second = env::read_file(disk, "/data/shards/s0/volumes/s0.data", kMiB);
+  ASSERT_OK(second);
+  SCOPED_TRACE("the promise");
+  EXPECT_FALSE(second->starts_with("junk"));
 }
 
 }  // namespace

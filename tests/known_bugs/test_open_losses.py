@@ -11,6 +11,8 @@ SCENARIOS = {
         "N104: only etcd knows whether a shard that does not serve has stopped cleanly.",
     "AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard":
         "N110: a stand-in greets by its leader's config, which may lack a new shard.",
+    "NoSecondCopyGoesBackToWhatATrustedFileHeld":
+        "N71: after `promote --at`, the second copy goes back to its own disputed past.",
     "NoSecondDrillStartsOnACopyThatNeverMetTheFirst":
         "N82: a copy that was away knows of no drill until it has met the other.",
     "AKilledPromotionDoesNotStopTheHistory":

@@ -113,10 +113,21 @@ TEST_F(Pledge, APointThatOneCopyWasAwayForIsPromotedFromTheOther) {
   EXPECT_OK(rig.catch_up());
 }
 
-TEST(PointFromWithinADispute, IsNotPromotedOnTheTrustedCopy) {
+config::Config one_shard_with_history() {
   config::Config config = simulator::config_of({.east_nodes = 1, .shards = 1});
   config.history = with_history(5min).history;
-  Rig rig(1, config);
+  return config;
+}
+
+class PointFromWithinADispute : public testing::Test {
+ protected:
+  void SetUp() override;
+
+  Rig rig{1, one_shard_with_history()};
+  proto::Point point;
+};
+
+void PointFromWithinADispute::SetUp() {
   ASSERT_OK(rig.start(simulator::kLight));
   ASSERT_OK(rig.catch_up());
   rig.run_for(5s);
@@ -128,10 +139,23 @@ TEST(PointFromWithinADispute, IsNotPromotedOnTheTrustedCopy) {
   ASSERT_OK(env::replace_file(disk, "/data/shards/s0/trust-volume-s0.data", ""));
   rig.hosts().start("west-0");
   rig.world().run_for(15s);  // The oracle objects to the file, and would end the run.
-  const proto::Point point = rig.inspect().points.back();
+  point = rig.inspect().points.back();
   ASSERT_OK(rig.machine("east-0").disk().remove("/data/shards/s0/disputed"));
   rig.world().run_for(20s);
   ASSERT_THAT(rig.fresh_status("west").problems, testing::IsEmpty());
+}
+
+TEST_F(PointFromWithinADispute, IsRefusedWithAWayOutIfOnlyTheTrustedCopyCanGoBack) {
+  rig.machine("west-1").disk().faults().read_error_chance = 1;
+  const auto refused = rig.reserve(point);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("stop the node that has failed"));
+  rig.machine("west-1").kill();
+  rig.world().run_for(10s);
+  EXPECT_OK(rig.reserve(point));
+}
+
+TEST_F(PointFromWithinADispute, IsNotPromotedOnTheTrustedCopy) {
   ASSERT_OK(rig.reserve(point));
   const auto epoch = rig.promote_at(point.cut());
   ASSERT_OK(epoch);
