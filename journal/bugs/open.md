@@ -19,7 +19,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N105 | `attach` still serves [half a rollback that 0.2.0 promoted](promoted-half-rollback-of-0.2.0.md) if that release has since restored the shard, or deleted the undo of a detached database. It left no other sign. | `test_half_a_rollback_is_not_attached_after_an_old_restore` |
 | N110 | A stand-in ships a database's cuts before the standby knows of [a shard that was added to it](cuts-outrun-a-new-shard.md), for as long as its leader lacks that reload. | `AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard` |
 | N82 | [A second drill](second-drill-beside-a-written-one.md) can start beside a written one, on a copy that was away and has not met the other since. | `NoSecondDrillStartsOnACopyThatNeverMetTheFirst` |
-| N71 | After `promote --at` a point within a settled dispute, the second copy goes back to what [`trust-volume`](trusted-volume-goes-back-at-a-move.md) had left different. A later move or restore serves that, with no warning. | `NoSecondCopyGoesBackToWhatATrustedFileHeld` |
+| N71 | After `promote --at` a point within a settled dispute, the second copy goes back to what [`trust-volume`](trusted-volume-goes-back-at-a-move.md) had left different. A later move or restore serves that, with no warning. So does the promotion itself, if the other copy is away or has only just restarted. | `NoSecondCopyGoesBackToWhatATrustedFileHeld`, `APromotionToADisputedPointAwaitsTheSoundCopy` |
 | K10 | An unmirrored host that is [reset to a disk snapshot](w29-disk-from-the-last-moment.md) serves without all writes since it last reached another machine. No complete fix is known. | `test_an_old_disk_is_noticed_after_an_outage_of_etcd_and_the_link` |
 | K26 | [A dead client's delayed write](w20-dead-clients-write.md) lands over its successor's, through a proxy that ends at the Unix socket. A fix ended sound programs' connections, and was undone. | `test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one` |
 | K18 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) within one cut break the order. No check of clocks can tell. | `test_clock_faults_that_cancel_break_no_order`, whose seeds show it only on some commits |

@@ -47,7 +47,7 @@ A trusted copy that is the only one in reach to hold a point or a snapshot still
 
 ## After `promote --at`
 
-**Found by** the tester of the last fixes, twice.
+**Found by** the tester of the last fixes, three times.
 
 **A refusal that the fix brought.** If the compared copy's history was damaged, `promote --at` failed, though the trusted copy could go back. Taking that one unasked might serve
 wrong data, so the refusal stays, and now names the way: stop the node that has failed. `PointFromWithinADispute.IsRefusedWithAWayOut…` shows it.
@@ -55,3 +55,6 @@ wrong data, so the refusal stays, and now names the way: stop the node that has 
 **Still open.** Only the pledge is withheld from the trusted copy. `Promoting::roll_back` takes it back in its own history all the same, and it becomes the second copy with the wrong block.
 A move or a restore then serves that. It could give up its image instead, as one that cannot go back does. That has not been tried.
 `NoSecondCopyGoesBackToWhatATrustedFileHeld` shows it.
+
+**Also open.** `SiteDrill::await_holders` passes the trusted copy over only if the other is in step at that instant. If that has only just restarted, the trusted copy serves, and overwrites it.
+The command could wait for a node that answers, and say so if it takes the trusted copy after all. That has not been tried. `APromotionToADisputedPointAwaitsTheSoundCopy` shows it.

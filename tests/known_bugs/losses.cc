@@ -144,8 +144,8 @@ TEST(KnownBug, AKilledPromotionDoesNotStopTheHistory) {
   EXPECT_GT(points_of(cluster).size(), before);
 }
 
-TEST(KnownBug, NoSecondCopyGoesBackToWhatATrustedFileHeld) {
-  Cluster cluster(1, with_history());
+// The file of west-0 has junk at `point`, which a settlement then mends.
+void pass_a_point_in_a_dispute(Cluster& cluster, history::proto::Point& point) {
   ASSERT_OK(cluster.start(kLight));
   ASSERT_OK(cluster.catch_up());
   cluster.run_for(5s);
@@ -157,25 +157,54 @@ TEST(KnownBug, NoSecondCopyGoesBackToWhatATrustedFileHeld) {
   ASSERT_OK(env::replace_file(disk, "/data/shards/s0/trust-volume-s0.data", ""));
   cluster.hosts().start("west-0");
   cluster.world().run_for(15s);  // The oracle objects to the file, and would end the run.
-  const history::proto::Point point = points_of(cluster).back();
+  point = points_of(cluster).back();
   ASSERT_OK(cluster.machine("east-0").disk().remove("/data/shards/s0/disputed"));
   cluster.world().run_for(20s);
   ASSERT_THAT(cluster.fresh_status("west").problems, testing::IsEmpty());
-  ASSERT_OK(pledge(cluster, point));
+}
+
+Result<wire::Epoch> promote_at(Cluster& cluster, const history::proto::Point& point) {
+  TRY(pledge(cluster, point));
   std::optional<admin::Promotion> promotion;
-  const auto epoch = cluster.desk().await<Result<wire::Epoch>>([&](const auto& done) {
+  return cluster.desk().await<Result<wire::Epoch>>([&](const auto& done) {
     promotion.emplace(cluster.console("west").env(), cluster.config(),
                       admin::PromotionOptions{.site = "west", .back_to = point.cut()},
                       admin::Promotion::Events{[](const auto&) { return true; }, done});
   });
+}
+
+bool has_junk(Cluster& cluster, const std::string& node) {
+  fake::Disk& disk = cluster.machine(node).disk();
+  return env::read_file(disk, "/data/shards/s0/volumes/s0.data", kMiB).value().starts_with("junk");
+}
+
+TEST(KnownBug, NoSecondCopyGoesBackToWhatATrustedFileHeld) {
+  Cluster cluster(1, with_history());
+  history::proto::Point point;
+  ASSERT_NO_FATAL_FAILURE(pass_a_point_in_a_dispute(cluster, point));
+  const auto epoch = promote_at(cluster, point);
   ASSERT_OK(epoch);
-  cluster.world().run_for(5s);
   ASSERT_EQ(epoch->owners().at("s0"), "west-1");
   cluster.world().run_for(30s);
-  const auto second = env::read_file(disk, "/data/shards/s0/volumes/s0.data", kMiB);
-  ASSERT_OK(second);
   SCOPED_TRACE("the promise");
-  EXPECT_FALSE(second->starts_with("junk"));
+  EXPECT_FALSE(has_junk(cluster, "west-0"));
+}
+
+TEST(KnownBug, APromotionToADisputedPointAwaitsTheSoundCopy) {
+  Cluster cluster(1, with_history());
+  history::proto::Point point;
+  ASSERT_NO_FATAL_FAILURE(pass_a_point_in_a_dispute(cluster, point));
+  cluster.machine("west-1").kill();
+  cluster.world().run_for(10s);
+  cluster.machine("east-0").kill();
+  cluster.machine("west-1").timing().disk = 20ms;
+  cluster.hosts().start("west-1");
+  cluster.world().run_for(100ms);
+  const auto epoch = promote_at(cluster, point);
+  ASSERT_OK(epoch);
+  cluster.world().run_for(30s);
+  SCOPED_TRACE("the promise");
+  EXPECT_FALSE(has_junk(cluster, epoch->owners().at("s0")));
 }
 
 }  // namespace

@@ -13,6 +13,8 @@ SCENARIOS = {
         "N110: a stand-in greets by its leader's config, which may lack a new shard.",
     "NoSecondCopyGoesBackToWhatATrustedFileHeld":
         "N71: after `promote --at`, the second copy goes back to its own disputed past.",
+    "APromotionToADisputedPointAwaitsTheSoundCopy":
+        "N71: `promote --at` takes the trusted copy while the other has only just restarted.",
     "NoSecondDrillStartsOnACopyThatNeverMetTheFirst":
         "N82: a copy that was away knows of no drill until it has met the other.",
     "AKilledPromotionDoesNotStopTheHistory":
