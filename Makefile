@@ -51,7 +51,7 @@ test-unit: everything
 	ctest --test-dir $(BUILD) --parallel $(CORES) --timeout $(UNIT_SECONDS) --output-on-failure \
 	  --no-tests=error
 
-# For tests/test_released.py, which says so if this has failed.
+# For tests/upgrade/test_released.py, which says so if this has failed.
 released: configured
 	-test -x $(BUILD)/release-0.1.0/bin/tidemark || tools/build-release 9aac231 $(BUILD)/release-0.1.0
 	-test -x $(BUILD)/release-format-2/bin/tidemark || \
@@ -66,9 +66,9 @@ test-system: everything released
 ifdef PYTEST_ARGS
 	$(PYTEST) $(PYTEST_ARGS)
 else
-	$(PYTEST) --ignore tests/test_bench.py --ignore tests/test_chaos.py
-	$(PYTEST) tests/test_chaos.py
-	$(PYTEST) tests/test_bench.py
+	$(PYTEST) --ignore tests/replication/test_bench.py --ignore tests/replication/test_chaos.py
+	$(PYTEST) tests/replication/test_chaos.py
+	$(PYTEST) tests/replication/test_bench.py
 endif
 
 # $(call sanitized,SANITIZERS,FOLDERS,OTHER TARGETS) builds and runs those folders' tests.
@@ -87,8 +87,8 @@ test-races:
 	$(call sanitized,thread,os etcd nbd)
 
 # These test whole simulated groups, which takes too long here. The seeds run their code.
-SIMULATED = history mirror node rejoin restore simulator
-TESTED = $(notdir $(patsubst %/tests,%,$(wildcard src/*/tests lab/*/tests testing/*/tests)))
+SIMULATED = history node rejoin restore simulator takeover
+TESTED = $(notdir $(patsubst %/tests,%,$(wildcard src/*/*/tests lab/*/tests testing/*/tests)))
 MEMORY = address,undefined
 SEEDS = $(SANITIZED) $(BUILD)/bin/tidemark-sim --jobs $(CORES)
 test-memory: override BUILD = build-sanitize-address

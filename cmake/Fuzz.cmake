@@ -2,12 +2,12 @@
 # Any other build only compiles them, which keeps them in step with the code and under clang-tidy.
 # Fuzzing looks for input that breaks a parser; runs of 7.2 and 8.1 million inputs found none. Off,
 # since it needs clang and a build of its own. Run it after a change to a parser or a format. See
-# journal/real-software.md.
+# journal/decisions/real-software.md.
 option(TIDEMARK_FUZZ "Link the fuzzers (needs clang)" OFF)
 set(TIDEMARK_FUZZ_SECONDS 20 CACHE STRING "How long each fuzzer runs")
 
 add_custom_target(fuzzers)
-file(GLOB sources CONFIGURE_DEPENDS src/*/fuzz/*_fuzz.cc lab/*/fuzz/*_fuzz.cc)
+file(GLOB sources CONFIGURE_DEPENDS src/*/*/fuzz/*_fuzz.cc lab/*/fuzz/*_fuzz.cc)
 foreach(source IN LISTS sources)
   string(REGEX MATCH "([^/]+)/fuzz/([^/]+)\\.cc$" matched ${source})
   set(folder ${CMAKE_MATCH_1})

@@ -14,7 +14,7 @@ namespace {
 
 using Json = nlohmann::json;
 
-constexpr Nanos kWitnessPatience = 5s;
+constexpr Nanos kSyncMarkPatience = 5s;
 
 Json shards_of(const Lab& lab, const Member& node) {
   const Json::json_pointer place("/nodes/" + node.name + "/shards");
@@ -26,10 +26,10 @@ bool is_mirrored(const Json& shard) {
 }
 
 // The first write from now on may carry a position from before, so it takes two.
-bool await_witness(const Lab& lab, Site site, const Json& shard) {
+bool await_sync_mark(const Lab& lab, Site site, const Json& shard) {
   const auto key = "/tidemark/lab/shards/" + shard.at("name").get<std::string>();
   const auto before = count_writes(lab.layout(), site, key);
-  return before && poll_until(kWitnessPatience, 200ms, [&] {
+  return before && poll_until(kSyncMarkPatience, 200ms, [&] {
                      return count_writes(lab.layout(), site, key).value_or(0) >= *before + 2;
                    }) == true;
 }
@@ -45,12 +45,12 @@ Status restart_on_old_disk(const Blow& blow) {
   bool can_be_told = !blow.is_source || !shards.empty();
   for (const Json& shard : shards) {
     if (blow.victim == Victim::kLoneNode && is_mirrored(shard)) continue;
-    can_be_told = can_be_told && await_witness(lab, node.site, shard);
+    can_be_told = can_be_told && await_sync_mark(lab, node.site, shard);
   }
   TRY(can_be_told ? lab.roll_back({node}) : lab.kill({node}));
   TRY(lab.start({node}));
   if (!blow.is_source || blow.victim != Victim::kLoneNode) return {};
-  TRY(poll_until(kWitnessPatience, 100ms,
+  TRY(poll_until(kSyncMarkPatience, 100ms,
                  [&] {  // Its neighbours are spared until it has asked them.
                    return std::ranges::none_of(shards_of(lab, node), [](const Json& shard) {
                      return shard.at("phase") == "STARTING";

@@ -16,7 +16,7 @@ from guest import Guest
 from harness import Lab, run, wait_until
 from mail_host import map_on_hosts
 from postgresql_host import POSTGRESQL, POSTGRESQL_UNITS, make_postgresql_images
-from test_postgresql import DATA, WAL, await_transactions, postgresql_on
+from clients.test_postgresql import DATA, WAL, await_transactions, postgresql_on
 
 
 def lose_the_log(lab: Lab, wal: str, data: str, restarts: str, fail: Callable[[], object],

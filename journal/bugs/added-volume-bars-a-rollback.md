@@ -9,7 +9,7 @@
 **Fix.** The config [notes when each volume came](point-lacks-a-removed-volume.md). If the snapshot cannot be made, the rollback leaves out the newest volumes in turn,
 and its plan then checks that each of those came after the point.
 
-A tester then found that a volume in a shard which the snapshot lacks ended the command with `map::at`. Such a shard is now only erased (`RollbackOverlap.AVolumeThatIsNewer…`).
+A tester then found that a volume in a shard which the snapshot lacks ended the command with `devices::at`. Such a shard is now only erased (`RollbackOverlap.AVolumeThatIsNewer…`).
 
 **Left.** A volume that 0.2.0 added has no such note. `snapshot create --database --at` still needs every volume.
 

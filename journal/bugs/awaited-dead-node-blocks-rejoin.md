@@ -5,8 +5,8 @@ node of that shard's second copy. `promote --yes` exited 0, and only then said t
 but `rejoin` was refused, so no database had a remote copy. A second `promote`, with `--without-node`, failed. A new machine under the dead node's
 name and `restore --yes` got out of it, and lost nothing. With `--without-node` on the first `promote`, `rejoin` worked.
 
-**Cause.** `least_image_of` (`src/admin/promotion.cc`) is 1 for a shard that no cut ever had, so `awaited_copies` waits for any silent copy.
-`--without-node` is heeded only as the epoch is made. `src/rejoin/carry_back.cc` then refuses the whole rejoin. By reading, it came with 81a84c4.
+**Cause.** `least_image_of` (`src/operate/admin/promotion.cc`) is 1 for a shard that no cut ever had, so `awaited_copies` waits for any silent copy.
+`--without-node` is heeded only as the epoch is made. `src/recovery/rejoin/carry_back.cc` then refuses the whole rejoin. By reading, it came with 81a84c4.
 
 **Fix.** `rejoin --without-node` gives up the carry-back of the databases that wait for that node, as `attach` would if it could reach them. The refusal names the option,
 and the plan names the databases. The old source's copy stays as it is until the shard serves. The node's image, blank if its disk is new, then replaces it, and it is set aside.

@@ -13,4 +13,4 @@ that it should hold, through its final chain.
 
 **Cost.** A run reads its data from the standby twice, and once from its own disk.
 
-**Test.** `tests/test_backup_disk.py`, for both kinds of backup.
+**Test.** `tests/recovery/test_backup_disk.py`, for both kinds of backup.

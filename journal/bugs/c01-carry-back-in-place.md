@@ -20,7 +20,7 @@ counts them, for second copies too if their node has a part. And `restore` finis
 older image, and called that carried back: such a volume is now marked, and the rest stays held until a `rejoin` carries it all again.
 
 **Tests.** `test_a_carry_back_that_loses_its_source_leaves_the_older_image` served a mix without the fix.
-`src/rejoin/tests/carry_back_test.cc` interrupts a database of two shards after each step; it cannot be built without the fix.
+`src/recovery/rejoin/tests/carry_back_test.cc` interrupts a database of two shards after each step; it cannot be built without the fix.
 
 **Cost.** Disk for all that differs, which is written once more and read twice. Not timed. One order in the restore protocol, and one field in a shard's state.
 
@@ -38,7 +38,7 @@ It also no longer attaches the installed half of a database whose other half is 
 **Not chosen.** Committing no cut of the shard during that step: the site's second copies commit together, so every other database would stand
 still too. A field of its own for the mark: it would have had to be added to the layout, the history's state and the status, which all have the life.
 
-**Tests.** Four in `src/rejoin/tests/carry_back_test.cc`, from `AMixThatALostDiskLeavesIsNotAttachedUntilItIsCarriedAgain` on. The first three check that
+**Tests.** Four in `src/recovery/rejoin/tests/carry_back_test.cc`, from `AMixThatALostDiskLeavesIsNotAttachedUntilItIsCarriedAgain` on. The first three check that
 the restored database is a mix, and failed with the refusal taken out. The scenario that was expected to fail waited for the second copy's file
 to change, and failed in its set-up; these wait for the owner's.
 

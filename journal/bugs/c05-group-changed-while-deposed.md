@@ -11,7 +11,7 @@
 **What failed.** At first the dead host's shard went to its blank second copy, and the host's own writes were only set aside when it
 returned. It now stays with the node that is silent.
 
-**Tests.** `tests/test_changed_while_deposed.py` and `test_a_shard_that_was_added_after_its_promotion_does_not_bar_the_old_image`.
+**Tests.** `tests/failover/test_changed_while_deposed.py` and `test_a_shard_that_was_added_after_its_promotion_does_not_bar_the_old_image`.
 
 **Cost.** None.
 

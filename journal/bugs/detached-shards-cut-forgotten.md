@@ -14,4 +14,4 @@ The promotion and the standby's testimony both ask `wire::last_commit_with`.
 
 **Upgrade.** A shard that 0.2.0 detached has no such note. That is taken for "unknown", so it waits for a silent copy whatever the other has (`AwaitedCopies.*`).
 
-**Tests.** `tests/test_detached_images.py`.
+**Tests.** `tests/failover/test_detached_images.py`.

@@ -7,7 +7,7 @@ Both sites' status was clean, and after a switchover the block read wrong.
 
 **Cause.** Only the ranges in `Compared.unsettled` are settled, and 0.2.0 stored none. A damaged `compared` lost them too.
 
-**Fix.** The file is now version 2 (`mend/compared.cc`). For any other, the ranges are read from the names and sizes of the disputed files. Once those are settled the
+**Fix.** The file is now version 2 (`repair/compared.cc`). For any other, the ranges are read from the names and sizes of the disputed files. Once those are settled the
 comparison starts again, which finds the disputes whose files were deleted under 0.2.0, where that settled nothing.
 
 **Rejected.** Comparing again at once: it would write the files anew that the operator has just deleted. Only reading the names: it misses the deleted ones.

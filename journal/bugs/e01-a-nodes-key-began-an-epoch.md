@@ -31,7 +31,7 @@ That loses writes with no stolen key, where the bug needs two. It can be taken o
 **Cause.** Any source node could ship the shard of an owner that had been silent for 200 ms, with any content.
 
 **Fix.** The owner tells its copies a secret, and marks with it each key that allows a stand-in and each record that it mirrors. A copy
-takes from a stand-in only records whose marks follow on from its own position (`src/ship/voucher.h`).
+takes from a stand-in only records whose marks follow on from its own position (`src/replication/ship/voucher.h`).
 
 **Not chosen.**
 - A signed seal, or neighbours that sign the ends of their tails. Any node may lead, so any can fence the tails and get that seal. One
@@ -53,7 +53,7 @@ though an old leader would be refused (the tester `break1`). Such a node is now 
 **What a node's key can still do** is in docs/security.md. A stand-in still names the cuts, as any leader does.
 
 **A returning host (K32)** at first checked no mark of what it took back: after an upgrade or a new key it could not, and would be stranded. The file `vouched` now tells it
-when it can. The mandate in etcd could not, as an intruder can change that. Test: `Homecoming.TakesBackNoRecordThatItDidNotVouchFor`.
+when it can. The mandate in etcd could not, as an intruder can change that. Test: `TailRecovery.TakesBackNoRecordThatItDidNotVouchFor`.
 
 ## The config, and `promote`
 

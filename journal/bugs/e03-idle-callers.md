@@ -11,7 +11,7 @@ both copies then stopped for good.
 (`env::is_shortage`).
 
 **Test.** `test_callers_that_send_nothing_take_little_memory` saw 47 KiB a caller without the fix, and demands under 16.
-`src/store/tests/read_errors_test.cc` and the simulator's disks give `EMFILE`.
+`src/storage/store/tests/read_errors_test.cc` and the simulator's disks give `EMFILE`.
 
 **K34.** A caller that sent one byte still got its TLS state for 10 s, and 4,096 could at once. Now `os::Lobby` gives it to 512. Others wait, the
 newest first, and take the place of one that has had 2 s. So in a flood a true caller waits up to 2 s. Closing the oldest at once was not chosen:

@@ -1,6 +1,6 @@
 # An owner that was frozen with its clocks answered stale reads
 
-**Found** in the design of [the lease](../lease.md), and written into the manual as an assumption. The tester of known bugs showed it on real processes.
+**Found** in the design of [the lease](../decisions/lease.md), and written into the manual as an assumption. The tester of known bugs showed it on real processes.
 
 **Showed:** a node was stopped together with its clocks, its shard was handed over, and the heir took a write. The node woke cut off,
 and answered about 40 reads with the old data over 2 s.

@@ -11,4 +11,4 @@ caller's patience, and each new call began with it again. Nodes, commands and th
 **Not chosen.** The wildcard address: nodes that share a machine and a port under different names would collide.
 An address that an interface gains later needs a restart, as it did before.
 
-**Test.** `tests/test_names.py`.
+**Test.** `tests/config/test_names.py`.

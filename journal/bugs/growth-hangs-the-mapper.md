@@ -14,7 +14,7 @@ freezes the queue too, so mapping a device could block the mapper in the same wa
 | A huge nbd device under `dm-linear` | Needs no resize of nbd, but changes every device for one rare event. |
 | Give requests a time limit for that moment | Chosen, with the second as a preference. Only the timers can end the freeze. |
 
-**Fix.** `map/growth`. The limit is 15 s for a request and 15 s for a connection. It is set first, and the node is then asked whether
+**Fix.** `devices/growth`. The limit is 15 s for a request and 15 s for a connection. It is set first, and the node is then asked whether
 the connection still stands, since a request that already waits for one has no limit. A request keeps the timer that it began with,
 so a busy device is first drained of those with 1 s, by a write to sysfs, and grows only if that took under half the limit.
 If the limit may have struck, the device is replaced and its database restarts. Whatever opens a device or writes to sysfs is a child process.

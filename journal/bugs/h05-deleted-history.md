@@ -11,5 +11,5 @@ counted bytes read, and passed without the fix too.
 
 **Cost.** None.
 
-**Since [points outlast a promotion](../snapshots.md),** the save is interrupted for the promotion and then goes on. The database's points end if clients wait for it,
+**Since [points outlast a promotion](../decisions/snapshots.md),** the save is interrupted for the promotion and then goes on. The database's points end if clients wait for it,
 so the test now keeps the disk slow while they write.

@@ -11,7 +11,7 @@ which broke scripts. `verify` refused after three quick rounds without a result.
 **Fix** (97fbcc1). A node whose machine has taken the call gets 10 s, once, or 3 s from `status`
 (`wire/stall_grace.h`). `verify` gives up after 30 s without progress. `nodes` is always printed.
 
-**Test.** `src/history/tests/stalled_node_test.cc`. This file was written later, and its writer did not run
+**Test.** `src/recovery/history/tests/stalled_node_test.cc`. This file was written later, and its writer did not run
 those tests without the fix.
 
 **Cost.** A command that meets a hung node takes up to 10 s longer, and `status` 3 s.

@@ -5,8 +5,8 @@ disk, a new second copy, `restore` and `verify --repair` each copied it to other
 
 **Cause.** Volumes had no checksums.
 
-**Fix.** Each 4 KiB has a [checksum](../checksums.md) that every reader checks, and a bad block is
-[mended](../mending.md) from another copy. Those pages have the cost.
+**Fix.** Each 4 KiB has a [checksum](../decisions/checksums.md) that every reader checks, and a bad block is
+[mended](../decisions/mending.md) from another copy. Those pages have the cost.
 
 **Test.** `test_mending.py`, which has a test for each of those ways. The first steps, repeated, gave the right bytes in
 both sites and left no rotten copy.

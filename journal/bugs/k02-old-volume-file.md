@@ -5,7 +5,7 @@ that was deleted under a running standby went unnoticed.
 
 **Cause.** Only the journal's position said whether a disk was current.
 
-**Fix.** The checksums form a [tree whose root is in the superblock](../checksums.md#where-they-lie), so a file cannot
+**Fix.** The checksums form a [tree whose root is in the superblock](../decisions/checksums.md#where-they-lie), so a file cannot
 go back unseen, even with its checksums. Its blocks are mended. A file that is deleted while open is put back.
 
 **Test.** `test_checksums.py`; `test_mending.py::test_a_swapped_volume_is_rebuilt_and_never_served`. Volumes that have

@@ -4,7 +4,7 @@
 
 **Cause.** A rejoin wrote in place.
 
-**Fix.** It is [staged over the old image](../way-back.md#the-old-image), which `promote --image before-rejoin` serves.
+**Fix.** It is [staged over the old image](../decisions/way-back.md#the-old-image), which `promote --image before-rejoin` serves.
 The rejoining site needs disk for all that either site changed.
 
 **Test.** `test_return_trip.py::test_rejoin_sets_aside_by_itself_and_keeps_the_old_image_until_it_commits`;

@@ -4,7 +4,7 @@
 
 **Cause.** The second copies stood still at the promoted cut.
 
-**Fix.** They [are the standby](../second-copies-after-promotion.md) until the other site has rejoined, and `restore`
+**Fix.** They [are the standby](../decisions/second-copies-after-promotion.md) until the other site has rejoined, and `restore`
 rebuilds a lost disk from them.
 
 **Test.** `test_second_copies.py`. A copy that falls behind during the rejoin is [still open](open.md) (R4l).

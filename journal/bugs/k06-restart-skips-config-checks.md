@@ -5,7 +5,7 @@ sites served the database blank. `reload` also reported success for settings tha
 
 **Cause.** Each host read its own file at every start. Only `reload` checked a change, and it compared only the volumes.
 
-**Fix.** [The group holds its config](../group-config.md), and only `reload` changes it.
+**Fix.** [The group holds its config](../decisions/group-config.md), and only `reload` changes it.
 
 **Test.** `test_config.py::test_restarts_do_not_apply_a_file_that_reload_refused` and
 `test_only_the_operators_file_is_edited_and_every_node_gets_it`; `GroupConfig.*`.

@@ -4,6 +4,6 @@
 
 **Cause.** A shard served on the word of its own site, which had gone back with it.
 
-**Fix.** Each start [asks the standby](../shard-states.md), for up to 5 s.
+**Fix.** Each start [asks the standby](../decisions/shard-states.md), for up to 5 s.
 
 **Test.** `test_snapshots.py::test_a_reverted_site_answers_nothing_with_the_link_up`. With the link down it is [W33](w33-unconfirmed-source.md).

@@ -4,7 +4,7 @@
 
 **Cause.** The old file stayed in place, and the new volume took it.
 
-**Fix.** The config [stamps each volume's birth](../mending.md#a-removed-volumes-name), and the store sets the old file
+**Fix.** The config [stamps each volume's birth](../decisions/mending.md#a-removed-volumes-name), and the store sets the old file
 aside when the stamp rises.
 
 **Test.** `test_members.py::test_a_volume_under_a_removed_ones_name_is_blank`;

@@ -4,7 +4,7 @@
 
 **Cause.** The lag was measured on `CLOCK_BOOTTIME`, which NTP slews, and trusted to 500 ppm.
 
-**Fix.** It is measured on [the raw clock plus the time spent suspended](../lag.md).
+**Fix.** It is measured on [the raw clock plus the time spent suspended](../measurements/lag.md).
 
 **Test.** `test_clocks.py`; `Clocks.NoSlewOrSuspendUnderstatesTheLagOfAnOutage`. A frozen site of one host is [still
 open](open.md) (R4c).

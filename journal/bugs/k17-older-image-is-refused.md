@@ -5,7 +5,7 @@ serve the survivor's image.
 
 **Cause.** A promotion took only the committed cut.
 
-**Fix.** The refusal offers [the older image](../way-back.md#the-old-image) with its lag, and `promote --image whole`
+**Fix.** The refusal offers [the older image](../decisions/way-back.md#the-old-image) with its lag, and `promote --image whole`
 takes it.
 
 **Test.** `test_copies.py::test_a_whole_older_image_is_offered_with_its_lag`;

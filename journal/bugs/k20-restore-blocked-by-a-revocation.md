@@ -4,7 +4,7 @@
 
 **Cause.** The owner left a revocation in etcd and no heir, and a restore that loses nothing could not get past it.
 
-**Fix.** [Succession is gone](../second-copies-after-promotion.md), so nothing revokes. A restore lifts a revocation
+**Fix.** [Succession is gone](../decisions/second-copies-after-promotion.md), so nothing revokes. A restore lifts a revocation
 that 0.1.0 left.
 
 **Test.** `Lossless.IsNotBlockedByARevocationThatNoHeirFollowed`, in the simulator only: this build cannot make one.

@@ -8,7 +8,7 @@ patient cuts, whose numbers are any. A point counted only if every shard held it
 
 **Fix.**
 
-- Eviction is a loss. Each copy reports its reach and its recent points, and `admin/history_health` compares those across shards. That also
+- Eviction is a loss. Each copy reports its reach and its recent points, and `status/history_health` compares those across shards. That also
   names a shard that lacks points for a cause nobody foresaw. It gives the problem, `history_seconds`, two metrics and an alert.
 - A copy also makes a point of each turn's first *stop*: a commit of every shard that the next follows by over 2 s, or that became the whole image.
   Every copy learns that before its applier passes the cut. A sound site has no stops, so it pays nothing.

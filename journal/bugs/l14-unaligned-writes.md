@@ -15,7 +15,7 @@ W3c's last case needed no unaligned write: a block of zeroes with no checksum ye
 **What stays.** `store/cut_cells` still keeps a cut cell a mark. Journals, backlogs and peers of both releases hold writes of any length, and reads have any length. Without it,
 the last bytes of a mark would pass for data. A block that format 2 left with a cut cell stays an error until another copy gives it.
 
-**Tests.** `Widening.*`; every test of `src/nbd` stops at a change that is not of whole sectors; `Mending.AWriteThatIsNotAlignedMendsItsBadBlockFirst`;
+**Tests.** `Widening.*`; every test of `src/platform/nbd` stops at a change that is not of whole sectors; `Mending.AWriteThatIsNotAlignedMendsItsBadBlockFirst`;
 `CutMarks.*` for old records; `UnreadableBlock.OfZeroesOutlastsAWriteBeforeItHasAChecksum`. The simulator's clients go through the widener.
 
 | Not chosen | Against it |

@@ -7,7 +7,7 @@
 
 **Cause.** The first copy goes through the journal, and waits for the link's backlog. The local copy follows that journal.
 
-**Fix.** The owner compares such a volume with its local copy, and sends what differs inside the site (`mirror/head_start.h`). A piece that a write has changed
+**Fix.** The owner compares such a volume with its local copy, and sends what differs inside the site (`takeover/head_start.h`). A piece that a write has changed
 since it was read is left to a further pass, so the copy stays exact and no record waits. The plan of a restore names a volume whose first copy had not ended.
 
 **Rejected.** Letting the first copy ignore the link: its backlog would hold every database's recovery point. An ordinary comparison: until it ends, the copy

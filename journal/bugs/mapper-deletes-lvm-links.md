@@ -4,7 +4,7 @@
 
 **How it showed.** With real LVM, `/dev/tidemark/db-data` vanished while the node served from it. No data was lost.
 
-**Cause.** `read_links` in `map/sysfs.cc` calls every link in that folder stale unless it leads to one of the mapper's devices.
+**Cause.** `read_links` in `devices/sysfs.cc` calls every link in that folder stale unless it leads to one of the mapper's devices.
 
 **Fix.** Only a link to an nbd device can be stale.
 

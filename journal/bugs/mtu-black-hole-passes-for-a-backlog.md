@@ -4,7 +4,7 @@
 of 46 to 50 s, the source's `status --local` said `catching-up` with no problem in 2 and 3 of 20 looks. No data was wrong. It is what
 [H8](h08-link-that-delivers-nothing.md) left.
 
-**Cause** (read, not shown). `blame_path` (`src/admin/stall.cc`) takes the least `unacknowledged_ns` of the shards that are connected and have a
+**Cause** (read, not shown). `blame_path` (`src/operate/status/stall.cc`) takes the least `unacknowledged_ns` of the shards that are connected and have a
 backlog. If there is none just then, or one is under 5 s, `find_stall` falls through to "backlog", which is no problem.
 
 **Fix.** A sender forgot its wait when the last working channel ended, so the first seconds of the next one passed for a backlog. It now times from

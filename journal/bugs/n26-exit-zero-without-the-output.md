@@ -13,7 +13,7 @@ that never fail and remember a loss, so no print can stop a command. `finish` tu
 
 **Cost.** `exports` no longer works before a group's first start. The test of `init` counted 800 volumes so, and now has `doctor` count them.
 
-**Tests.** `tests/test_lost_output.py` and `test_exports_lists_no_wrong_uri_while_the_site_is_down`.
+**Tests.** `tests/operate/test_lost_output.py` and `test_exports_lists_no_wrong_uri_while_the_site_is_down`.
 
 **What I missed.** The tester of this fix found that a closed pipe still killed a command that had opened no session, as only that ignored `SIGPIPE`:
 `test_a_closed_pipe_kills_no_command`.

@@ -7,7 +7,7 @@
 **Cause.** Every other order goes over a channel, where each node checks the group (`Connection::check_peer`). `limit` only wrote a key in etcd, which
 looks at no group, and no node stored it.
 
-**Fix.** A command refuses another group's certificate before it does anything. `limit` signs the cap. Each node's `pace::CapKeeper` checks that
+**Fix.** A command refuses another group's certificate before it does anything. `limit` signs the cap. Each node's `bandwidth::CapKeeper` checks that
 as it would an epoch, stores the cap, answers the pacer from its own copy, and gives it back to an etcd that has lost it.
 
 **Not chosen.** Demanding a signature always, which would lift a cap that 0.2.0 set. Passing the cap on in the pacer's messages: a standby has none.
@@ -16,7 +16,7 @@ as it would an epoch, stores the cap, answers the pacer from its own copy, and g
 
 **What is left.** A node with an empty disk takes whatever etcd has. The simulator's nodes run without the keeper.
 
-**Tests.** `tests/test_limit.py` and `test_another_groups_operator_cannot_limit_the_link`.
+**Tests.** `tests/replication/test_limit.py` and `test_another_groups_operator_cannot_limit_the_link`.
 
 **What I broke.** The tester of this fix flipped a bit of the stored stamp, which then outranked every `limit`. A stored stamp now counts only with its
 signature: `test_a_damaged_stamp_on_disk_outranks_no_order`.

@@ -10,4 +10,4 @@
 
 **Not chosen.** Compressing it, which changes a format for files far larger than 800 volumes need.
 
-**Tests.** `tests/test_large_config.py`. The first start has no test.
+**Tests.** `tests/config/test_large_config.py`. The first start has no test.

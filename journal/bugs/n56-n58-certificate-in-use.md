@@ -12,4 +12,4 @@ certificate ended. `status` never warned of the operator's own.
 
 **Cost.** None known.
 
-**Tests.** `tests/test_keys_in_use.py`.
+**Tests.** `tests/config/test_keys_in_use.py`.

@@ -9,6 +9,6 @@ epoch 1. Once fenced, a shard that served that epoch and has no write looks like
 **Fix.** A shard with no stored role takes none while the node's config is of a later epoch than its record. A node that starts on an
 empty disk is exempt, since it has no other shard that would hear of the epoch.
 
-**Test.** `test_a_shard_that_was_added_after_its_promotion_passes_for_no_lost_disk` in `tests/test_released.py`, which fails without the fix.
+**Test.** `test_a_shard_that_was_added_after_its_promotion_passes_for_no_lost_disk` in `tests/upgrade/test_released.py`, which fails without the fix.
 
 **Cost.** At a site that has the later config and has not entered its epoch, the new shard says that it is starting.

@@ -113,7 +113,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N97 | A rejoin [sends again](rejoin-resends-an-unheard-commit.md) what the standby committed just before the link was cut. | `test_a_rejoin_does_not_send_an_unheard_commit_again` |
 | K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
-| K60 | [A rollback's room](../rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
+| K60 | [A rollback's room](../decisions/rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
 | K64 | In the simulator, `exports` may give [a refused name](reload-leaves-a-copy-behind.md) just after a lossy restore. | `test_the_standby_gives_no_name_that_a_restore_has_ended` |
 | K40 | [A promotion that was killed](refused-promotion-stops-the-history.md) leaves the history without new points for ten minutes. | `AKilledPromotionDoesNotStopTheHistory` |
 | N141 | A parted database that gains a volume on a shard which was left behind earlier is [not taken back](seeds-from-95000001.md) by `promote --image newest`. It is withheld, but its volumes are of different moments. | `APartedDatabaseStillGoesBackAfterItGainsAVolumeOnAnotherHost` |
@@ -122,10 +122,10 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Gap |
 |---|---|
-| K70 | Random simulated runs [missed the removal](../attacks-on-the-handover.md) of three of eight rules of a handover, and were not tried against them again. |
+| K70 | Random simulated runs [missed the removal](../reviews/attacks-on-the-handover.md) of three of eight rules of a handover, and were not tried against them again. |
 | K67 | No 20,000 seeds have run on this release: [8,400](seeds-from-95000001.md) ran before its last fixes. [Seeds 128, 9000818 and 5005495](seeds-from-71000001.md) moved before their cause was confirmed. |
 | K68 | `test_move.py` runs on an ext4 whose device is in memory, since 4 of 6 runs failed on a disk that other labs stalled. |
-| K72 | [Looser than they were](../changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. No test shows that `Ownership::pester` catches a real stale owner. The oracle excuses five more narrow cases, of which one hides N141 from random seeds. |
+| K72 | [Looser than they were](../reviews/changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. No test shows that `Ownership::pester` catches a real stale owner. The oracle excuses five more narrow cases, of which one hides N141 from random seeds. |
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached took 53 min, against a goal of 45. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |

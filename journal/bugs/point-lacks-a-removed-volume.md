@@ -12,7 +12,7 @@ since its point. `rollback` refuses, until `--without-volume` names it.
 **Rejected.** A position in the shard's layout: a whole shard can be removed, and its layout goes with it. A cut's number is a place in every journal.
 
 **Other routes.** A drill, a snapshot that was made from such a point, and `snapshot exports --database` showed the remaining volumes with no word. All now ask
-`history/removed_volumes`. A removal that 0.2.0 made has no note, but each copy's point lists the volumes that it had, so the copies name those that are gone.
+`inspect/removed_volumes`. A removal that 0.2.0 made has no note, but each copy's point lists the volumes that it had, so the copies name those that are gone.
 The test is `test_no_command_takes_a_point_without_a_removed_volume_for_whole`.
 
 **A changed `database` key** (N124) hid the removal, as a tester found: only the name at the removal was noted, and matched with today's. Each such change now has its place among the cuts too,
@@ -28,4 +28,4 @@ If 0.2.0 removed its whole shard, no copy is left to name it. `test_a_point_is_n
 |---|---|
 | A null front end after SIGTERM | `carry` had been mended, but `abandon` still skipped the check for its own command. `RollbackOverlap.ANodeThatStops…` has both. |
 | A point that held a withheld mix | Ended when [an attach got a position](attach-outruns-the-repair.md). `RollbackOverlap.APointOfAWithheldMix…` holds that. |
-| The wrong undo snapshot | Ended when [the layout named it by its id](half-a-rollback.md): `may_undo` accepts no other. For one that 0.2.0 began, see `tests/test_rollback_upgrade.py`. |
+| The wrong undo snapshot | Ended when [the layout named it by its id](half-a-rollback.md): `may_undo` accepts no other. For one that 0.2.0 began, see `tests/upgrade/test_rollback_upgrade.py`. |

@@ -17,4 +17,4 @@ the snapshot, and refuses while one is silent.
 
 **Left.** 0.2.0 stored nothing else. If it has itself restored the shard since, or deleted the undo of a database that was also detached, nothing can tell.
 
-**Tests.** The first three of `tests/test_rollback_upgrade.py`. What is left: `test_half_a_rollback_is_not_attached_after_an_old_restore`, a known bug's.
+**Tests.** The first three of `tests/upgrade/test_rollback_upgrade.py`. What is left: `test_half_a_rollback_is_not_attached_after_an_old_restore`, a known bug's.

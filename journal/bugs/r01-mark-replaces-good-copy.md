@@ -18,7 +18,7 @@ tell that another copy held the very version that it stood for.
 - In a catch-up by checksums, the leading copy lists the differing blocks that no write vouches for, and its
   partner keeps its own adopted version in `replaced/`.
 
-**Tests.** `tests/test_marks.py` (both failed with `EIO` before), `NamedMarks.*`, and
+**Tests.** `tests/disks/test_marks.py` (both failed with `EIO` before), `NamedMarks.*`, and
 `Mending.ACatchUpKeepsAnAdoptedVersionThatNoOtherCopyHas`.
 
 **Not built.** An exchange by position between the copies after their rollbacks: it fails when the second

@@ -15,7 +15,7 @@ could put an older state into the second slot. I saw the write, but no state los
 **Fix.** `Follower::prepare` and `rehearse` give their disk work as a job, which the keeper's worker runs. The
 operator's answer waits for it. `SuperblockFile::peek` reads without writing.
 
-**Tests.** `tests/test_hung_disk.py` hands out a config while a disk hangs; without the fix the node falls
+**Tests.** `tests/disks/test_hung_disk.py` hands out a config while a disk hangs; without the fix the node falls
 silent at the rehearsal. `LoopAndDisk.*` fail if a simulated loop touches its disk during a reload, or if a
 rehearsal writes.
 

@@ -4,7 +4,7 @@
 simulator, whose etcd is our own model.
 
 **What was done.** `tests/stale_etcd.py` stands before each member of the source's etcd. On a signal it pins
-every plain read to one revision, so that the real etcd answers from the past. In `tests/test_stale_etcd.py` a
+every plain read to one revision, so that the real etcd answers from the past. In `tests/hosts/test_stale_etcd.py` a
 node is stopped and stood in for, and plain reads are frozen. The node returns, cut off from every other node so
 that only etcd can tell, and answers a write. Another host then answers a dependent one.
 

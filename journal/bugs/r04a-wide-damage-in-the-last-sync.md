@@ -15,7 +15,7 @@ each step of the next start. `Recovery.ATornSyncNeverComesBack` had torn a sync 
 it. With it one seed of `Reload.NoCutIsCommittedWithoutAStandbyCopyThatIsOpenedAgain` and the two tests of a flipped bit in
 `test_disks.py` had failed. All three pass unchanged with this fix. Why they failed with the patch was not traced.
 
-**Since then** an answer [no longer waits for the witness](../one-flush.md).
+**Since then** an answer [no longer waits for the witness](../decisions/one-flush.md).
 
 **Cost.** Two flushes in a row for each sync of every copy. A mirrored shard with such damage now stops, too.
 `experiments/journal/compare --rounds 3 --only fio --seconds 2`, in turn, on ext4 on a virtio disk, one unreplicated shard, and 32 cores

@@ -7,7 +7,7 @@
 **Fix.** The standby is asked in its place. If it cannot tell, the shard is left out, and the exit code is 1. Plain names on
 the home nodes are listed only if no node of the site has even taken the call, as before the first start.
 
-**Test.** `test_exports_guesses_no_name_for_a_silent_owner` in `tests/test_silent_nodes.py`. It failed before.
+**Test.** `test_exports_guesses_no_name_for_a_silent_owner` in `tests/hosts/test_silent_nodes.py`. It failed before.
 
 **Cost.** With a dead host and no standby, `exports` exits 1 unless `--node` names another.
 

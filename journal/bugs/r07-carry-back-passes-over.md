@@ -9,7 +9,7 @@ dropped the new part or the whole database. All exited 0.
 **Fix.** `rejoin` refuses while a shard that may have such a database is away or starting in either site, and while the
 promoted site lacks a part of one. The node checks the sizes against its own config too.
 
-**Tests.** `tests/test_carry_back.py`, which failed before, and `HalfCopied.IsNotPassedOverWhileANodeThatHasItIsAway`.
+**Tests.** `tests/failover/test_carry_back.py`, which failed before, and `HalfCopied.IsNotPassedOverWhileANodeThatHasItIsAway`.
 No test covers the node's check.
 
 **Cost.** A host of the old source that is gone for good must be started on an empty disk, or its databases attached, before the rejoin.

@@ -8,7 +8,7 @@
 
 **Not chosen.** Carrying it back all the same: it may have been attached, written to, and withheld again.
 
-**Test.** `test_a_withheld_database_that_was_restored_since_is_not_passed_over` in `tests/test_carry_back.py`. It failed before.
+**Test.** `test_a_withheld_database_that_was_restored_since_is_not_passed_over` in `tests/failover/test_carry_back.py`. It failed before.
 
 **Cost.** That copy is manual.
 
@@ -19,7 +19,7 @@
 - **Gained a volume.** The old source has no write to a volume that it never served, so the others are carried back without it.
 
 The second copy's word is wrong if a database was attached, withheld by one restore and then restored again. So a carry-back now sets
-aside all that it replaces. The test above gave way to those in `tests/test_withheld_return.py`, `test_a_database_that_it_withheld_is_carried_back`
+aside all that it replaces. The test above gave way to those in `tests/failover/test_withheld_return.py`, `test_a_database_that_it_withheld_is_carried_back`
 and `test_a_database_that_has_gained_a_volume_is_carried_back`.
 
 **Cost.** Disk for what is replaced. Three fields in the restore protocol.

@@ -7,7 +7,7 @@ until a second one. And once a volume was added at a promoted site, a salvage th
 
 **Fix.** A shard that the promoted cut lacks starts on its configured volumes. A fenced one is opened again if its volumes change.
 
-**Tests.** `tests/test_reload_after_promotion.py`. That of the salvage failed before. The other passed on the build before
+**Tests.** `tests/config/test_reload_after_promotion.py`. That of the salvage failed before. The other passed on the build before
 the fix, as did the tester's script there. `test_a_database_that_has_grown_is_carried_back_whole[False]` failed without that half.
 
 **Cost.** Such a reload ends the fenced shard's running salvage and the connections to its `@stale` exports.

@@ -14,7 +14,7 @@ opens; a running store waits until they are applied.
 **Not chosen.** Refusing the shard's name (built by `images`, not landed): a node that slept through the removal would have stopped.
 Replaying the old records into the same file: they would overwrite what was written to it outside the group.
 
-**Test.** `Readoption.*` in `src/node/tests/rebirth_test.cc`. The tester's scripts say RIGHT.
+**Test.** `Readoption.*` in `src/cluster/node/tests/rebirth_test.cc`. The tester's scripts say RIGHT.
 
 **Cost.** What a removed shard had not yet applied to the file does not come back with its name, as it never did under another name.
 A volume that is added again right after its removal waits for a checkpoint. A standby's adopted file needs consent to be overwritten again.

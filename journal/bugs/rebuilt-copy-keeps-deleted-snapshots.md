@@ -7,7 +7,7 @@ nothing, and `snapshot list` counted that space nowhere. More writes then ended 
 
 **Cause.** A regained snapshot rests on the next later one's overlay, and an overlay was only ever removed whole.
 
-**Fix.** `history/overlay_sweep` punches holes wherever no remaining snapshot reads: in volumes that none has, and under their own overlays.
+**Fix.** `undo/overlay_sweep` punches holes wherever no remaining snapshot reads: in volumes that none has, and under their own overlays.
 It goes by the list of snapshots as last stored too, so a crash cannot bring back a snapshot with holes. What remains counts in the size of the snapshot that rests on it.
 
 **Not chosen.** Regaining the older snapshot anew needs the other copy, and room for a second overlay on a disk that is short.

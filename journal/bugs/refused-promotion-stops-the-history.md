@@ -18,4 +18,4 @@ whether another node has voted, and the point that the epoch names would then be
 The tests are `Pledge.IsGivenBackUnlessAnotherRunHasOneToo` and `test_a_promotion_that_fails_before_its_vote_leaves_the_history_going`.
 
 A history that is destroyed after its pledge stops the shard, but not for good (K40): `promote --yes` rebuilds it from its second copy, and `--without-history` withholds it.
-See `src/history/tests/promoted_owner_test.cc`.
+See `src/recovery/history/tests/promoted_owner_test.cc`.

@@ -5,7 +5,7 @@
 **How it showed.** A reload that raised `history.view_size` or `window` exited 0 without `--yes`. The drill then gave I/O errors, and `drill status`
 gave no reason. Open connections to snapshots failed too.
 
-**Cause.** By reading: `Shard::follow_config` reopens a receiving copy when those settings change, which destroys its `history::Keeper`.
+**Cause.** By reading: `Shard::follow_config` reopens a receiving copy when those settings change, which destroys its `history::HistoryService`.
 
 **Fix.** The history reads its settings from the running config, so nothing is reopened for them. A view takes a higher limit at once, and keeps its own if the
 new one is lower. A change of a shard's volumes or copies must still reopen the store. `Shard::drill_ended_by` tells the rehearsal so, the plan names the drill, and it needs

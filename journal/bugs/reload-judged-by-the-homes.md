@@ -15,4 +15,4 @@
 
 **Left.** A removed shard's name is not refused if its new owner is not running.
 
-**Tests.** `tests/test_reload_guards.py`.
+**Tests.** `tests/config/test_reload_guards.py`.

@@ -9,6 +9,6 @@ did not answer as a standby counted as one that may have a later image.
 **Fix.** A copy does not count if its node says that it is fenced by the source's epoch, no node of its site knows of a rejoin, and the
 shard is neither stopped nor starting there. A silent site is refused as before.
 
-**Test.** `test_a_site_that_it_promoted_restores_a_disk_beside_the_fenced_one` in `tests/test_released.py`, which fails without the fix.
+**Test.** `test_a_site_that_it_promoted_restores_a_disk_beside_the_fenced_one` in `tests/upgrade/test_released.py`, which fails without the fix.
 
 **Cost.** None.

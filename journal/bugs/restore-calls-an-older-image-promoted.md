@@ -6,7 +6,7 @@ the image that was promoted" and exited 0, but the volume lacked the write. That
 operator who checked `@stale` earlier will `attach` it, which gives up the carry-back. `salvage` and `rejoin` still kept the write.
 
 **Cause.** Since 81a84c4, `Receiving::cut_to_promote` lets the second copy of a shard that the cut lacks enter the epoch at its own last image.
-`Promoting::begin_as_second_copy` replaces that cut's name and date by the mark of the epoch's end, and `src/cli/restore_command.cc` calls any
+`Promoting::begin_as_second_copy` replaces that cut's name and date by the mark of the epoch's end, and `src/operate/cli/restore_command.cc` calls any
 cut 0 the promoted image.
 
 **Fix.** The shard's standing says that the promoted cut lacked it. The plan then calls a second copy with no cut of the new epoch what it is: that node's

@@ -5,7 +5,7 @@
 **How it showed.** After `restore --yes`, that shard's drill gave I/O errors and its writes were gone. `drill status` said that it ran, with no
 problem.
 
-**Cause.** By reading: the new layout reopens the standby's copy, with a new `history::Keeper`, which has neither the drill nor the reason for its
+**Cause.** By reading: the new layout reopens the standby's copy, with a new `history::HistoryService`, which has neither the drill nor the reason for its
 end.
 
 **Fix.** A copy keeps its role for any layout with the same volumes, births and present sizes. Before, it did so only for one that differed in its restores.

@@ -10,5 +10,5 @@ A crash then stalled the whole image.
 **Tests.** `Mirrors.StayOnASlowNetwork` and `AutoMirrors.StayWhenNeighboursAreOftenLate…`. They replace two tests that
 asserted the opposite under the same faults, and passed before the fix.
 
-**Cost.** The default now costs what `"on"` did; [takeover.md](../takeover.md) has those runs. It was not measured
+**Cost.** The default now costs what `"on"` did; [takeover.md](../decisions/takeover.md) has those runs. It was not measured
 again, since the machine was never quiet. On a slow network every write waits for a round trip.

@@ -20,7 +20,7 @@ all of them. Two things could give a wrong image, and each has a rule:
 **Not built.** Copying the old tails into the new ones would keep the key as it was. But the host is alone until up to 16 GiB have
 been copied, neighbours need the space twice, and meanwhile new records leave the journal.
 
-**Tests.** `Trails.*` in `src/mirror/tests`. Each of the three rules, turned off, fails one; without the last the image was wrong. The test of the power cut
+**Tests.** `Trails.*` in `src/replication/mirror/tests`. Each of the three rules, turned off, fails one; without the last the image was wrong. The test of the power cut
 first passed without its rule, and now reads the trail itself. A standby follows a stand-in into the next run only where that began (`Vouchers.*`).
 
 **Cost.** A field in the key. Old tails stay on the neighbours' disks until the standby has passed their end, untrimmed. They are not

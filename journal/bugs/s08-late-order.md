@@ -19,7 +19,7 @@ epoch spreads. A node that lacks etcd takes it at any time, or a slow command co
 
 **A voter that missed the order** thawed after 10 s. If it was cut off from the one that entered, and etcd and the source still worked, it committed
 past the cut, and could never serve its shards. No time is long enough, so it now waits until every node has said that it has not begun
-(`node/suspense.h`, `VoterWithoutEtcd.*`). The cost: after an interrupted `promote --without-etcd`, a standby with a node away commits nothing until that is
+(`node/promotion_hold.h`, `VoterWithoutEtcd.*`). The cost: after an interrupted `promote --without-etcd`, a standby with a node away commits nothing until that is
 back, or the promotion is finished. Status names it.
 
 **A node that gave no vote** is given no shard, so what it commits takes nothing from the promoted site. Nobody can tell it, or a source that only

@@ -7,6 +7,6 @@ exited 0 with no source in reach, and the only copy could no longer be read.
 
 **Fix.** It refuses unless the promoted site serves a shard. Both commands name `--image before-rejoin`.
 
-**Test.** `test_a_fenced_site_does_not_rejoin_one_that_is_lost` in `tests/test_silent_nodes.py`. It failed before.
+**Test.** `test_a_fenced_site_does_not_rejoin_one_that_is_lost` in `tests/hosts/test_silent_nodes.py`. It failed before.
 
 **Cost.** `rejoin` must run on a machine that reaches both sites.

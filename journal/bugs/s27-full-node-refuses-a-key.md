@@ -18,5 +18,5 @@ the node has no such key, and each later channel tries the save again.
 
 **Limits, from reading.** A node still refuses a new key while it is full and has never had room for the file, or on a file system that copies on write.
 
-**A new authority** was suspected of upsetting the keys or the vouchers. `tests/test_new_authority.py` replaces it, and every key, in a stopped group, and found no fault. An old mark
+**A new authority** was suspected of upsetting the keys or the vouchers. `tests/config/test_new_authority.py` replaces it, and every key, in a stopped group, and found no fault. An old mark
 stays one, also on an emptied disk, and a stand-in ships once its owner has shipped with its new key. Before that it is refused, as E1's file says.

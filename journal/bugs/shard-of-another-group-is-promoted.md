@@ -20,7 +20,7 @@ of the promoted image because its cut had a lower number.
 while the group is founded would give one group two ids.
 
 **What the first version broke.** The tester of this fix found that one unreadable store, one bit in the pattern, a `lost+found` or a kill during the first stamping kept a whole node down
-(`tests/test_stores_in_doubt.py`). And the node asked etcd while it listened already, so a command just after a start was refused, which `test_confirm.py` showed once.
+(`tests/disks/test_stores_in_doubt.py`). And the node asked etcd while it listened already, so a command just after a start was refused, which `test_confirm.py` showed once.
 
 **Cost.** A start waits up to a second for a silent etcd. A shard's folder that is copied from another node, or from a backup of 0.2.0,
 may need `trust-this-folder`. A copy that lagged across a change of the source's leader sets blocks aside without need.

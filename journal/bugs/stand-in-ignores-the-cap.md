@@ -4,7 +4,7 @@
 
 **How it showed.** With a cap of 2 MB/s, a host with a backlog of 200 MiB was killed. The link then carried up to 140 MB/s. Nothing was lost.
 
-**Cause.** `mirror::Courier::pump` had no `pace::Allowance`.
+**Cause.** `takeover::TailShipper::pump` had no `bandwidth::Allowance`.
 
 **Fix.** The courier to the standby has its shard's allowance, and keeps to it while there is a cap, from the config or from `limit`.
 

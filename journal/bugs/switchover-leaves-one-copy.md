@@ -10,4 +10,4 @@
 
 **Cost.** `switchover` returns a cut or two later. The writes stop no longer than before.
 
-**Test.** `tests/test_switchover_cut_short.py`, with one source copy and with two.
+**Test.** `tests/failover/test_switchover_cut_short.py`, with one source copy and with two.

@@ -15,7 +15,7 @@ so a mapper that is not running hides none.
 **Not chosen.** `open(O_EXCL)`, which `unmap` used, sees mounts but neither a loop device on top nor a program that has the
 device open, and leaves a gap before the removal. Asking before the databases stop cannot tell which mounts will go.
 
-**Tests.** The Dovecot test of `tests/test_map.py`; `DeskOfEast.ARelease*`; `StalledSwitchover.ThatFinishesAnInterruptedOneStopsTheEnginesAgain`.
+**Tests.** The Dovecot test of `tests/clients/test_map.py`; `DeskOfEast.ARelease*`; `StalledSwitchover.ThatFinishesAnInterruptedOneStopsTheEnginesAgain`.
 
 ## A cancelled switchover could promote
 

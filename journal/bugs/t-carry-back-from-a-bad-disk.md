@@ -12,7 +12,7 @@ A deposed shard asks etcd until it answers, and once more before it becomes a st
 `--image before-rejoin` had served an old disk beside current ones. The check before the commit lists the marks. A mark that names the version which the older image has
 is filled in from that. With over 64 KiB of marks in a volume, nothing changes. All that is replaced is set aside.
 
-**Tests.** In `tests/test_withheld_return.py`: `test_a_backup_of_the_old_source_…`, `test_a_damaged_volume_…` and
+**Tests.** In `tests/failover/test_withheld_return.py`: `test_a_backup_of_the_old_source_…`, `test_a_damaged_volume_…` and
 `test_bad_blocks_are_listed_…`. `Rejoin.AnOldDiskIsJudgedByAnEtcdThatStartsJustBeforeThePromotion`.
 
 **Cost.** One field in a shard's state. A volume with more marks must be copied by hand.

@@ -16,7 +16,7 @@ A source adds a volume with no lower birth than its file's. `verify` names a vol
 **Not chosen** (argued, not built). Taking births from the deposed nodes would make the promoted site set its served volume aside.
 Lowering `reborn_as` with the config would let a blank file pass for the volume: no journal records that a file was replaced.
 
-**Test.** `LostRebirth.*` in `src/node/tests/rebirth_test.cc`. No test covers the new line of `verify`, or the birth of a volume that a source adds.
+**Test.** `LostRebirth.*` in `src/cluster/node/tests/rebirth_test.cc`. No test covers the new line of `verify`, or the birth of a volume that a source adds.
 
 **Cost.** That one rejoin compares the shard by checksums. Two new fields in a shard's state, which need no migration.
 

@@ -1,6 +1,6 @@
 # U8: shared blocks, too little to free, and devices of other sizes
 
-Tests are in `tests/test_sizes.py`.
+Tests are in `tests/disks/test_sizes.py`.
 
 ## Shared blocks ate the floor
 

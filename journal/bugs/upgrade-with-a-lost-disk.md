@@ -12,7 +12,7 @@ saw no lost disk. No data was lost.
 **Fix.** 1: a shard whose stored state says that it is lost draws no such objection. It cannot serve, and the other objections stand.
 2: a shard also counts as the group's if etcd has its note of this epoch. That note makes the empty disk lost, so it is not served blank.
 
-**Test.** `test_a_disk_that_it_lost_is_restored_after_the_upgrade` in `tests/test_released.py`. Both cases fail without the fix.
+**Test.** `test_a_disk_that_it_lost_is_restored_after_the_upgrade` in `tests/upgrade/test_released.py`. Both cases fail without the fix.
 
 **A detached host of which etcd has no note (K43)** still waited for a `reload`, as did one that had never run. It now starts once every other node of the group runs on
 the same file, which is the leader's own test for the first config. Its disk is then judged as any other. A node that waits gives `status` the reason.

@@ -15,7 +15,7 @@
   again before they speak for every volume. `switchover` refuses while either site's cuts cover a shard that it lacks.
 - `certs renew` copies no config over an operator's file that was edited, and exits 1.
 
-**Tests.** `tests/test_older_files.py`. The tests of the nodes' file and of the renewal failed before. That of the
+**Tests.** `tests/config/test_older_files.py`. The tests of the nodes' file and of the renewal failed before. That of the
 switchover holds what was already mended. The third gap has no test.
 
 **Not built.** Every status answer could name its node's config, and a survey refuse all answers while a node contradicts

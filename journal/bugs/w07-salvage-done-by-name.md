@@ -9,7 +9,7 @@ once, one renamed the other's draft. A run after the right disk was put back nev
 shard's folder names where its disk's journal ends, and its volumes. It is skipped only if the fenced node gives the same
 end now. Anything else is renamed, not deleted, and exported anew. Writes that bad blocks have lost give exit 1.
 
-**Test.** `tests/test_salvage.py`. Both tests failed before. No test covers the exit for bad blocks.
+**Test.** `tests/failover/test_salvage.py`. Both tests failed before. No test covers the exit for bad blocks.
 
 **Not chosen.** The journal's length from `status` needs no new field, but two disks can have the same length.
 

@@ -7,6 +7,6 @@
 **Fix.** A node now restarts on the group's config, which mended the usual case. One that has stored none, as after 0.1.0,
 still started on its file. It now refuses a file whose `first_source` its disks or its site's record contradict.
 
-**Test.** `test_disks_without_a_config_refuse_another_first_source` in `tests/test_older_files.py`. It failed before.
+**Test.** `test_disks_without_a_config_refuse_another_first_source` in `tests/config/test_older_files.py`. It failed before.
 
 **Cost.** None.

@@ -7,7 +7,7 @@ standby committed a page without its log record, at a lag of 0.1 s.
 
 **Fix.** A shard that has a backlog folder, or is past epoch 1, stops and names the setting. Its seal stays true.
 
-**Test.** `test_a_replicated_shard_does_not_serve_with_replication_off` in `tests/test_older_files.py`. It failed before.
+**Test.** `test_a_replicated_shard_does_not_serve_with_replication_off` in `tests/config/test_older_files.py`. It failed before.
 
 **Not chosen.** Unsealing first. The node would still neither have its disk judged nor hear of a promotion.
 

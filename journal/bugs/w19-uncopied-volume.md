@@ -8,7 +8,7 @@ usual export read zeroes.
 **Fix.** A standby's copy reports it as incomplete, like one whose first copy has begun. Status, `promote`, `switchover`
 and the epoch then treat it as they do those.
 
-**Test.** `test_a_volume_that_never_reached_the_standby_is_withheld` in `tests/test_older_files.py`. It failed before.
+**Test.** `test_a_volume_that_never_reached_the_standby_is_withheld` in `tests/config/test_older_files.py`. It failed before.
 
 **Cost.** Its database is unprotected from the reload on, as the manual says, and not only from the first copied byte.
 

@@ -28,7 +28,7 @@ another host or the link. It is an assumption of P1 in docs/guarantees.md.
 **Found by** the tester of known bugs. A lone host answered writes for 20 s while etcd and the link were down, and was reset to a snapshot. It served without them all.
 So the gap is not a moment, but all the time since the host last reached another machine.
 
-**Narrowed.** If the node's socket is outside its data folder, each shard notes its position beside it every second (`mirror/host_note.h`). A disk that is behind that note waits
+**Narrowed.** If the node's socket is outside its data folder, each shard notes its position beside it every second (`notes/host_note.h`). A disk that is behind that note waits
 for the right disk or `trust-this-disk`. That catches a reset of the data disk alone. The socket's folder is the only other one that a node is known to be allowed to write.
 
 **Not chosen.** Asking for the operator's word after every crash of an unmirrored host: each power cut would then keep its mail down. A virtual machine's generation id:

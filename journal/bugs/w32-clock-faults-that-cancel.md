@@ -9,7 +9,7 @@ and in this one it is wrong. The node sees the same in both, so any rule that pa
 More exchanges shorten the gap that both faults must fit in, and never close it. The wall clock is derived from the same counter.
 
 **What would.** A cut that uses no clock: every node holds its replies until it has heard that all have marked. That was
-[built and measured](../barrier-cut.md). Within the 2 ms it completed 0.7% of its cuts on 60 machines, and the lag's p99 was 15 s.
+[built and measured](../decisions/barrier-cut.md). Within the 2 ms it completed 0.7% of its cuts on 60 machines, and the lag's p99 was 15 s.
 So this is no proof that nothing fits the 2 ms. It shows that clocks cannot, and that the one method without them did not.
 
 **Other ways that were thought through, and not built.**

@@ -45,7 +45,7 @@ or from a node of the same site that has it. So it lasts for as long as the node
 After `promote --without-etcd`, the old etcd and a node that had missed it came up first, and vouched for the old source.
 
 A promotion takes a copy of every shard, so the word now takes all the copies of one. In a site of three or more, that outlasts any one node.
-In a site of two it would not, which is why this was first left open. There `node::Vigil` lets a node speak for the other, if it has
+In a site of two it would not, which is why this was first left open. There `node::EtcdWatch` lets a node speak for the other, if it has
 neither stopped nor lacked etcd since it saw that one run. A site that has nothing to promote speaks through any node.
 
 | Option | Why not |

@@ -9,7 +9,7 @@ block then read as an error in both sites. The first fix refused such a write, s
 agreement. No client reads a mark, so none learns a tag. What must outlive an authority is stored, and passed on by the channel's hello and
 welcome, before any message. The public marks of 5fa821a are marks of the key zero, and go the same way. 0.1.0 had no marks.
 
-**Tests.** `tests/test_mark_keys.py`, `KeyRings.*` and `Introductions.*`. The first of those failed on 5fa821a with `EINVAL`.
+**Tests.** `tests/disks/test_mark_keys.py`, `KeyRings.*` and `Introductions.*`. The first of those failed on 5fa821a with `EINVAL`.
 `test_nodes_move_to_another_build_one_at_a_time_under_load` passed from 5fa821a's program.
 
 | Not chosen | Against it |

@@ -22,6 +22,6 @@ Laying them over it by itself would need format 2's machinery again, for a state
 
 ## A mark with no name replaces a good block
 
-This loses nothing, and cannot be otherwise. Before a source sends a mark, `mend::Attempt` takes the block from any copy that has every write, with no need of a checksum.
+This loses nothing, and cannot be otherwise. Before a source sends a mark, `repair::Attempt` takes the block from any copy that has every write, with no need of a checksum.
 So the mark goes only to a copy that may lack a write to that block. With the checksum lost too, nothing can tell whether it does, and serving its block could be a wrong answer.
 It is kept in `before-marks` and reported, for the operator to judge.

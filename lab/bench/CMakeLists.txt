@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_lab tm_refer tm_ship tm_workload)
+tidemark_subsystem(USES tm_lab tm_dedup tm_ship tm_workload)

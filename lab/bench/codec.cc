@@ -7,9 +7,9 @@
 #include "bench/memory_volumes.h"
 #include "bench/scenario.h"
 #include "bench/trace.h"
+#include "dedup/finder.h"
+#include "dedup/window.h"
 #include "lab/commands.h"
-#include "refer/finder.h"
-#include "refer/window.h"
 #include "ship/batch.h"
 #include "workload/choices.h"
 #include "workload/content.h"
@@ -18,7 +18,7 @@ namespace tidemark::bench {
 namespace {
 
 constexpr std::uint64_t kBatchBytes = 167'000;  // 25 ms of one host's share of the peak.
-constexpr std::uint64_t kWindowBytes = refer::window_bytes(kGiB);
+constexpr std::uint64_t kWindowBytes = dedup::window_bytes(kGiB);
 constexpr int kZstdLevel = 1;
 constexpr double kHosts = 60;
 constexpr double kHostsLinkBytesPerSecond = 300e6 / kHosts;
@@ -62,7 +62,7 @@ auto timed(double& seconds, auto work) {
 
 class Channel {
  public:
-  Channel(refer::Reach reach, std::set<VolumeId> volumes) : reach_(reach) {
+  Channel(dedup::Reach reach, std::set<VolumeId> volumes) : reach_(reach) {
     finder_.begin_channel(std::move(volumes), 1);
   }
 
@@ -105,7 +105,7 @@ class Channel {
   }
 
  private:
-  Result<Bytes> assemble(const Batch& batch, const refer::proto::References& references,
+  Result<Bytes> assemble(const Batch& batch, const dedup::proto::References& references,
                          ByteView sent, MemoryVolumes& standby) {
     auto assembly = window_.admit(batch.pieces, references);
     for (std::size_t i = 0; i < assembly.reads().size(); ++i) {
@@ -116,11 +116,11 @@ class Channel {
     return assembly.run(sent);
   }
 
-  refer::Reach reach_;
-  refer::Finder finder_{kWindowBytes};
+  dedup::Reach reach_;
+  dedup::Finder finder_{kWindowBytes};
   ship::Compressor compressor_;
   ship::Decompressor decompressor_;
-  refer::Window window_{kWindowBytes};
+  dedup::Window window_{kWindowBytes};
   struct {
     std::vector<Sizes> batches;
     double written = 0, sent = 0, reads = 0, read = 0;
@@ -135,7 +135,7 @@ class Comparison {
     std::set<VolumeId> volumes;
     for (std::uint32_t i = 0; i < 2 * databases; ++i)
       volumes.insert(volume_id(Trace::volume_name(i / 2, i % 2)));
-    for (const auto reach : {refer::Reach::kNothing, refer::Reach::kWindow, refer::Reach::kVolumes})
+    for (const auto reach : {dedup::Reach::kNothing, dedup::Reach::kWindow, dedup::Reach::kVolumes})
       channels_.emplace_back(reach, volumes);
   }
 

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "history/protocol.h"
+#include "undo/protocol.h"
 
 namespace tidemark::simulator {
 
@@ -11,10 +11,10 @@ void Auditor::begin_drill(Nanos age) {
   lifetime_.renew();
   started_ = {};
   drill_parts_ = &cluster_.hosts().parts();
-  drill_ = std::make_unique<history::SiteDrill>(env, cluster_.config(), cluster_.standby());
+  drill_ = std::make_unique<inspect::SiteDrill>(env, cluster_.config(), cluster_.standby());
   drill_->start(age > 0ns ? std::optional(env.clock.wall() - age) : std::nullopt,
-                [this](const Result<history::DrillStatus>& started) {
-                  started_ = started.value_or(history::DrillStatus{});
+                [this](const Result<inspect::DrillStatus>& started) {
+                  started_ = started.value_or(inspect::DrillStatus{});
                   read_drill();
                 });
 }
@@ -22,7 +22,7 @@ void Auditor::begin_drill(Nanos age) {
 void Auditor::read_drill() {
   if (started_.node_of.empty()) return;
   for (const auto& [name, part] : *drill_parts_) {
-    if (!history::has_shard(started_.point, part.shard) && !started_.node_of.contains(part.shard)) {
+    if (!inspect::has_shard(started_.point, part.shard) && !started_.node_of.contains(part.shard)) {
       cluster_.oracle().check_may_lack(started_.point.cut(), part);
       continue;
     }
@@ -34,11 +34,11 @@ void Auditor::read_drill() {
 void Auditor::begin_snapshot(Nanos age) {
   const env::Env env = cluster_.console(cluster_.standby()).env();
   const Parts* parts = &cluster_.hosts().parts();
-  history::SnapshotOrder order{.name = std::to_string(++snapshots_begun_)};
+  inspect::SnapshotOrder order{.name = std::to_string(++snapshots_begun_)};
   if (age > 0ns && cluster_.config().history.window != 0ns) order.at = env.clock.wall() - age;
   if (snapshots_begun_ % 3 == 2) order.databases = {parts->begin()->second.volumes[0].database};
   site_snapshots_ =
-      std::make_unique<history::SiteSnapshots>(env, cluster_.config(), cluster_.standby());
+      std::make_unique<inspect::SiteSnapshots>(env, cluster_.config(), cluster_.standby());
   const Nanos now = cluster_.world().now();
   site_snapshots_->create(order, [this, parts, now](const Result<history::SnapshotStatus>& made) {
     if (made) {
@@ -57,8 +57,8 @@ void Auditor::read_snapshots() {
     for (const auto& [name, part] : *parts) {
       if (!status.nodes_of.contains(part.shard)) continue;
       for (const std::string& node : status.nodes_of.at(part.shard)) {
-        read({part, node, status.about.point().cut(),
-              history::snapshot_export_name(status.about, ""), status.about});
+        read({part, node, status.about.point().cut(), undo::snapshot_export_name(status.about, ""),
+              status.about});
       }
     }
   }
@@ -85,7 +85,7 @@ void Auditor::read(const Reading& reading, std::size_t volume, Image so_far) {
                     }));
 }
 
-void Auditor::check(const history::Finding& found) {
+void Auditor::check(const inspect::Finding& found) {
   const bool is_removed = std::ranges::none_of(cluster_.hosts().parts(), [&](const auto& entry) {
     return entry.second.is_among(std::array{found.volume});
   });
@@ -113,11 +113,11 @@ void Auditor::begin_verify() {
   for (const auto& [name, node] : cluster_.config().nodes) {
     failed_reads_[name] = cluster_.machine(name).disk().counters().failed_reads;
   }
-  auto on_finding = [this](const history::Finding& found) { check(found); };
-  verification_ = std::make_unique<history::Verification>(
+  auto on_finding = [this](const inspect::Finding& found) { check(found); };
+  verification_ = std::make_unique<inspect::Verification>(
       cluster_.console(cluster_.standby()).env(), cluster_.config(), std::set<std::string>{},
-      history::CheckOptions{},
-      history::Verification::Events{on_finding, [](const history::Outcome&) {}});
+      inspect::CheckOptions{},
+      inspect::Verification::Events{on_finding, [](const inspect::Outcome&) {}});
 }
 
 }  // namespace tidemark::simulator

@@ -2,9 +2,9 @@
 // must show exactly its cut, and a verify must find nothing but reads that a disk really failed.
 #pragma once
 
-#include "history/site_drill.h"
-#include "history/site_snapshots.h"
-#include "history/verification.h"
+#include "inspect/site_drill.h"
+#include "inspect/site_snapshots.h"
+#include "inspect/verification.h"
 #include "simulator/bitmaps.h"
 #include "simulator/cluster.h"
 #include "simulator/snapshot_watch.h"
@@ -39,18 +39,18 @@ class Auditor {
   };
 
   void read(const Reading& reading, std::size_t volume = 0, Image so_far = {});
-  void check(const history::Finding& found);
+  void check(const inspect::Finding& found);
 
   Cluster& cluster_;
-  std::unique_ptr<history::SiteDrill> drill_;
-  history::DrillStatus started_;
+  std::unique_ptr<inspect::SiteDrill> drill_;
+  inspect::DrillStatus started_;
   const Parts* drill_parts_ = nullptr;
-  std::unique_ptr<history::SiteSnapshots> site_snapshots_;
+  std::unique_ptr<inspect::SiteSnapshots> site_snapshots_;
   std::vector<Snapshot> snapshots_;
   SnapshotWatch watch_{cluster_};
   Bitmaps bitmaps_{cluster_};
   std::size_t snapshots_begun_ = 0;
-  std::unique_ptr<history::Verification> verification_;
+  std::unique_ptr<inspect::Verification> verification_;
   std::map<std::string, std::uint64_t> failed_reads_;  // By node, when it began.
   Lifetime lifetime_;
 };

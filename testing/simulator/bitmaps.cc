@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "history/protocol.h"
+#include "undo/protocol.h"
 
 namespace tidemark::simulator {
 
@@ -12,7 +12,7 @@ void Bitmaps::on_read(const std::string& node, const Snapshot& snapshot, const s
   node::Host* host = cluster_.hosts().host(node);
   if (host == nullptr) return;
   for (const Seen& other : std::views::values(seen_[volume])) {
-    const std::string name = history::changes_export_name(snapshot, other.snapshot, volume);
+    const std::string name = undo::changes_export_name(snapshot, other.snapshot, volume);
     if (const auto opened = host->open(name)) {
       check((*opened)->bitmap(), fmt::format("{} on {}", name, node), other, later, 0);
     }

@@ -2,8 +2,8 @@
 // in which they differ.
 #pragma once
 
-#include "history/history.pb.h"
 #include "simulator/cluster.h"
+#include "undo/history.pb.h"
 
 namespace tidemark::simulator {
 

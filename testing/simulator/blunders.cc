@@ -12,7 +12,7 @@ namespace tidemark::simulator {
 namespace {
 
 Status promote(Mayhem& m, Chore& chore, const std::string& site,
-               const std::function<bool(const admin::SiteStatus&)>& confirm) {
+               const std::function<bool(const status::SiteStatus&)>& confirm) {
   std::optional<admin::Promotion> promotion;
   TRY(chore.await<Result<wire::Epoch>>([&](const auto& done) {
     promotion.emplace(m.cluster.console(site).env(), m.cluster.config(),
@@ -50,9 +50,9 @@ Status cancel_switchover(Mayhem& m, Chore& chore, admin::Desk& /*desk*/) {
 
 Status rejoin_the_source(Mayhem& m, Chore& chore, admin::Desk& desk) {
   const std::string site = m.cluster.source();
-  admin::Survey survey(desk.env(), desk.config(), site, 0ns);
-  TRY(chore.await<Result<admin::SiteStatus>>([&](const auto& done) {
-    admin::order_rejoin(survey, desk.config(), site, m.cluster.oracle().epoch().number(), done);
+  status::Survey survey(desk.env(), desk.config(), site, 0ns);
+  TRY(chore.await<Result<status::SiteStatus>>([&](const auto& done) {
+    status::order_rejoin(survey, desk.config(), site, m.cluster.oracle().epoch().number(), done);
   }));
   return {};
 }
@@ -101,7 +101,7 @@ Status roll_back_busy_engines(Mayhem& m, Chore& chore, admin::Desk& desk) {
                   [&m](const std::string& line) { m.say(line); });
   restore::RollbackOrder order{site, {m.random.pick(m.cluster.hosts().parts()).second.database()}};
   order.to = "1";  // The auditor's first, if there is one.
-  if (m.random.chance(0.5)) order.to = history::PointName{own.env().clock.wall()};
+  if (m.random.chance(0.5)) order.to = inspect::PointName{own.env().clock.wall()};
   restore::Meter meter;
   return restore::roll_back(own, order,
                             {[](const auto&) { return Status{}; },
@@ -149,7 +149,7 @@ void hand_over_twice(Mayhem& m) {
   if (m.handover.site() != m.cluster.standby()) return;
   m.chores.begin([&m, site = m.handover.site(), is_planned = m.handover.is_planned(),
                   epoch = m.cluster.oracle().epoch().number()](Chore& chore) {
-    auto is_as_meant = [&](const admin::SiteStatus& shown) {
+    auto is_as_meant = [&](const status::SiteStatus& shown) {
       return shown.epoch.number() == epoch;
     };
     chore.sleep(m.random.between(0ms, m.random.one_of({5ms, 200ms})));

@@ -189,7 +189,7 @@ void Client::stop_widening() {
 }
 
 void Client::look_for_stale_export() {
-  const std::string stale = part_.volumes.front().name + std::string(admin::kStaleSuffix);
+  const std::string stale = part_.volumes.front().name + std::string(status::kStaleSuffix);
   for (const std::string& name : hosts_.config().nodes_of(site_)) {
     node::Node* node = hosts_.node(name);
     if (node != nullptr && node->open(stale)) oracle_.note_withheld(node->record().epoch(), part_);

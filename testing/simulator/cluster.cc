@@ -88,10 +88,10 @@ Status Cluster::await(std::string_view what, const std::function<bool()>& is_don
 std::string Cluster::describe() {
   std::string text;
   for (const auto& [site, console] : consoles_) {
-    const admin::SiteStatus& status = console.status();
+    const status::SiteStatus& status = console.status();
     text +=
         fmt::format("\n  {}: {} in epoch {}, {}, cut {}; {}", site, wire::to_string(status.role),
-                    status.epoch.number(), admin::to_string(status.state), status.committed_cut,
+                    status.epoch.number(), status::to_string(status.state), status.committed_cut,
                     fmt::join(status.problems, "; "));
     for (const auto& [node, answer] : console.answers().nodes) {
       for (const auto& shard : answer.shards())
@@ -101,7 +101,7 @@ std::string Cluster::describe() {
   return text;
 }
 
-const admin::SiteStatus& Cluster::fresh_status(const std::string& site) {
+const status::SiteStatus& Cluster::fresh_status(const std::string& site) {
   const Console& asked = console(site);
   world_.run_until([&, now = world_.now()] { return asked.asked_at() > now; });
   return asked.status();
@@ -114,7 +114,7 @@ Status Cluster::catch_up(Nanos limit) {
   Status equal = fail("they do not both say streaming");
   auto is_streaming = [&, since = world_.now()](const std::string& site) {
     return console(site).asked_at() > since &&
-           console(site).status().state == admin::State::kStreaming &&
+           console(site).status().state == status::State::kStreaming &&
            console(site).status().coverage.unprotected_volumes.empty();
   };
   std::uint64_t compared_cut = 0;

@@ -48,7 +48,7 @@ class Cluster {
   void run_for(Nanos duration);
   // `what` names the awaited state for the error, which also lists the status of both sites.
   Status await(std::string_view what, const std::function<bool()>& is_done, Nanos limit = 30s);
-  const admin::SiteStatus& fresh_status(const std::string& site);
+  const status::SiteStatus& fresh_status(const std::string& site);
 
   // Stops the load, and waits until both sites say streaming and every copy equals the source.
   Status catch_up(Nanos limit = 30s);

@@ -24,7 +24,7 @@ void reload_until_done(Mayhem& m, Chore& chore);
 // --- unlisted_salvage.cc
 // As `tidemark salvage` goes on if the deposed node cannot list its writes. The oracle checks it.
 Status salvage_by_comparing(Cluster& cluster, Chore& chore, admin::Desk& desk,
-                            const admin::SiteStatus& deposed, const Part& part);
+                            const status::SiteStatus& deposed, const Part& part);
 
 // --- disk_loss.cc
 void lose_source_disk(Mayhem& m);

@@ -1,6 +1,6 @@
 #include "simulator/console.h"
 
-#include "admin/orders.h"
+#include "status/orders.h"
 #include "wire/record.h"
 
 namespace tidemark::simulator {
@@ -9,7 +9,7 @@ constexpr fake::Delay kStatusInterval{10ms, 400ms};
 constexpr Nanos kPatience = 300ms;
 
 // A site that has lost etcd and its disks numbers its cuts again. A watch then begins afresh too.
-bool is_forgotten(const admin::Answers& answers) {
+bool is_forgotten(const status::Answers& answers) {
   wire::SiteRecord present;
   for (const auto& [name, node] : answers.nodes) wire::raise(present, node.record());
   return answers.silent.empty() && present.epoch().number() == answers.highest.epoch().number() &&
@@ -31,14 +31,14 @@ void Console::ask() {
     surveyed_ = std::move(nodes);
     survey_.emplace(env(), hosts_.config(), machine_.site(), 0ns);
   }
-  survey_->ask({}, kPatience, [this, &world, asked_at = world.now()](admin::Answers answers) {
+  survey_->ask({}, kPatience, [this, &world, asked_at = world.now()](status::Answers answers) {
     answers_ = std::move(answers);
     asked_at_ = asked_at;
     if (is_forgotten(answers_)) surveyed_.clear();
-    status_ = admin::summarize(hosts_.config(), machine_.site(), answers_);
+    status_ = status::summarize(hosts_.config(), machine_.site(), answers_);
     oracle_.check_status(status_, asked_at);
     env().log.debug("{} {} in epoch {}, cut {}{}", wire::to_string(status_.role),
-                    admin::to_string(status_.state), status_.epoch.number(), status_.committed_cut,
+                    status::to_string(status_.state), status_.epoch.number(), status_.committed_cut,
                     status_.is_promotable ? ", promotable" : "");
     world.after(world.random().draw(kStatusInterval), [this] { ask(); });
   });
@@ -66,12 +66,12 @@ void Console::begin_rejoin() {
   begin("rejoin");
   const config::Config& config = hosts_.config();
   rejoin_ =
-      std::make_unique<admin::Survey>(env(), config.nodes_of(machine_.site()),
-                                      wire::record_entering(oracle_.epoch(), machine_.site()));
-  admin::order_rejoin(*rejoin_, config, machine_.site(), oracle_.epoch().number(),
-                      [this](const Result<admin::SiteStatus>& status) {
-                        finish(status ? Status{} : std::unexpected(status.error()));
-                      });
+      std::make_unique<status::Survey>(env(), config.nodes_of(machine_.site()),
+                                       wire::record_entering(oracle_.epoch(), machine_.site()));
+  status::order_rejoin(*rejoin_, config, machine_.site(), oracle_.epoch().number(),
+                       [this](const Result<status::SiteStatus>& status) {
+                         finish(status ? Status{} : std::unexpected(status.error()));
+                       });
 }
 
 void Console::begin_switchover(bool cancels) {
@@ -90,7 +90,7 @@ void Console::begin_promotion(bool without_etcd, const std::set<std::string>& wi
   const bool must_choose = !outcome_ && outcome_.error().code == admin::kChoiceNeeded;
   if (must_choose && image == admin::Image::kCommitted) image = admin::Image::kWhole;
   begin(without_etcd ? "promote --without-etcd" : "promote");
-  auto confirm = [this, image, asked_at = hosts_.world().now()](const admin::SiteStatus& shown) {
+  auto confirm = [this, image, asked_at = hosts_.world().now()](const status::SiteStatus& shown) {
     if (image == admin::Image::kBeforeRejoin || shown.role == wire::Role::kSource) return true;
     if (!shown.has_image) oracle_.report("a promotion went ahead without every shard");
     if (shown.epoch.number() != oracle_.epoch().number()) return true;

@@ -15,8 +15,8 @@ class Console {
   Console(const Console&) = delete;
 
   // The last status, and when the nodes were asked for it.
-  const admin::SiteStatus& status() const { return status_; }
-  const admin::Answers& answers() const { return answers_; }
+  const status::SiteStatus& status() const { return status_; }
+  const status::Answers& answers() const { return answers_; }
   Nanos asked_at() const { return asked_at_; }
   env::Env env() { return machine_.env(); }  // For running other commands.
 
@@ -38,13 +38,13 @@ class Console {
   Oracle& oracle_;
   fake::Machine& machine_;
   std::vector<std::string> surveyed_;  // The config may gain or lose nodes.
-  std::optional<admin::Survey> survey_;
-  admin::SiteStatus status_;
-  admin::Answers answers_;
+  std::optional<status::Survey> survey_;
+  status::SiteStatus status_;
+  status::Answers answers_;
   Nanos asked_at_{};
   config::Config held_config_;  // As the switchover began.
   std::unique_ptr<admin::Promotion> promotion_;
-  std::unique_ptr<admin::Survey> rejoin_;
+  std::unique_ptr<status::Survey> rejoin_;
   std::unique_ptr<admin::Switchover> switchover_;
   Status outcome_;
 };

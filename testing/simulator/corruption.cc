@@ -1,6 +1,6 @@
 #include "simulator/corruption.h"
 
-#include "mirror/custody.h"
+#include "mirror/shard_key.h"
 #include "ship/protocol.h"
 #include "simulator/references.h"
 

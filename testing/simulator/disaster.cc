@@ -25,7 +25,7 @@ void destroy_source(Mayhem& m) {
 
 Status await_every_part(Mayhem& m, const std::string& site) {
   Cluster& cluster = m.cluster;
-  const admin::Coverage& coverage = cluster.console(site).status().coverage;
+  const status::Coverage& coverage = cluster.console(site).status().coverage;
   auto is_settled = [&](const Part& part) {
     auto may_be_lost = [&](const config::Volume& volume) {
       return cluster.hosts().wounds().may_have_cost(volume.name, {0, volume.size});

@@ -131,8 +131,8 @@ void reload_until_done(Mayhem& m, Chore& chore) {
       TRY(move_all_home(m, chore));
     TRY(reloaded);
     for (const auto& [site, unused] : desk.config().sites) {
-      const admin::SiteStatus status = desk.look(site);
-      if (status.state == admin::State::kUnreachable || !status.coverage.unknown_members.empty()) {
+      const status::SiteStatus status = desk.look(site);
+      if (status.state == status::State::kUnreachable || !status.coverage.unknown_members.empty()) {
         return fail("site {} may still wait for a shard that is removed", site);
       }
     }

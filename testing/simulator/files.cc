@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "mirror/etcd_note.h"
+#include "notes/etcd_note.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -52,7 +52,7 @@ Status Files::reload(admin::Desk& desk, const config::Document& file,
     if (!etcds_[site]) etcds_[site] = world_.etcd(site).client(kOperator);
     return *etcds_[site];
   };
-  return admin::reload(desk, file, etcd_of, mirror::read_lagging_files, options);
+  return admin::reload(desk, file, etcd_of, notes::read_lagging_files, options);
 }
 
 Status Files::hand(const std::string& node, node::Host* host, const config::Document& file,

@@ -40,8 +40,8 @@ void Handover::cancel() {
 bool Handover::is_done() {
   const std::uint64_t epoch = cluster_.oracle().epoch().number();
   if (epoch == settled_epoch_) return !is_begun_;
-  const admin::SiteStatus& source = cluster_.console(cluster_.source()).status();
-  const admin::SiteStatus& standby = cluster_.console(cluster_.standby()).status();
+  const status::SiteStatus& source = cluster_.console(cluster_.source()).status();
+  const status::SiteStatus& standby = cluster_.console(cluster_.standby()).status();
   if (source.epoch.number() != epoch || !source.is_serving || standby.epoch.number() != epoch ||
       standby.role != wire::Role::kStandby || cluster_.console(cluster_.source()).is_busy() ||
       cluster_.console(cluster_.standby()).is_busy()) {

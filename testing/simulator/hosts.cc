@@ -22,7 +22,7 @@ Hosts::Hosts(fake::World& world, config::Config config) : world_(world) {
   edit(std::move(config));
   for (auto& [name, host] : hosts_) host.is_installed = true;
   // Logs what that shard ships; the gain was not measured. Off, since it floods the log. Set it to
-  // trace a seed that fails in shipping. See journal/simulator.md.
+  // trace a seed that fails in shipping. See journal/decisions/simulator.md.
   if (const char* shard = std::getenv("TIDEMARK_SIM_SHIPPING")) {
     world.network().tap([this, service = ship::service_of(shard)](const fake::Network::Route& route,
                                                                   const env::Message& message) {
@@ -111,7 +111,7 @@ bool Hosts::is_behind_the_file(const std::string& name) const {
 }
 
 config::Config Hosts::held_config(const std::string& site) const {
-  const group::Keeper* latest = nullptr;
+  const group::ConfigKeeper* latest = nullptr;
   for (const std::string& name : config().nodes_of(site)) {
     const node::Host* running = host(name);
     if (running == nullptr) continue;

@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "admin/outlook.h"
+#include "status/outlook.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -141,14 +141,14 @@ Status await_progress(Cluster& cluster, Owed owed) {
   for (Nanos now = began;; now = cluster.world().now()) {
     cluster.run_for(500ms);
     TRY(cluster.oracle().verdict());
-    const admin::SiteStatus& status = cluster.fresh_status(cluster.standby());
+    const status::SiteStatus& status = cluster.fresh_status(cluster.standby());
     const bool takes_newest = owed == Owed::kNewestImage && status.newest;
     const auto lag = takes_newest ? status.newest->lag : status.lag;
     if (lag && (takes_newest ? status.newest->has_image : status.has_image)) {
       reached = std::max(reached, now - *lag);
     }
     if (now - began >= kShortest && now - reached < kUsualLag) return {};
-    if (now - reached >= admin::kPromisedLag || now - began >= kLongest) {
+    if (now - reached >= status::kPromisedLag || now - began >= kLongest) {
       return cluster.await(
           fmt::format("the {} image, {} s into a lasting fault, to be under {} s behind",
                       owed == Owed::kWholeImage ? "whole" : "newest", (now - began) / 1s,

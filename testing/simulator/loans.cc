@@ -1,7 +1,7 @@
 #include "simulator/loans.h"
 
 #include "mirror/checked_file.h"
-#include "mirror/etcd_note.h"
+#include "notes/etcd_note.h"
 #include "wire/pack.h"
 
 namespace tidemark::simulator {
@@ -31,9 +31,9 @@ bool Loans::began_on_a_lent_disk(const std::string& shard) const {
 
 // No client sees a shard whose volumes are withheld, so what its witnesses know counts too.
 bool Loans::is_known_to_have_served(const std::string& shard) const {
-  const std::string key = mirror::note_key_of(shard);
+  const std::string key = notes::note_key_of(shard);
   const auto stored = wire::parse_value<mirror::proto::StoredNote>(
-      key, cluster_.world().etcd(cluster_.source()).get(key), mirror::kStoredNoteFormat);
+      key, cluster_.world().etcd(cluster_.source()).get(key), notes::kStoredNoteFormat);
   const std::uint64_t epoch = cluster_.oracle().epoch().number();
   auto knows_its_beginning = [&](const std::string& node) {
     const fake::SparseFile* file = cluster_.machine(node).disk().peek("/data/notes");

@@ -12,7 +12,7 @@
 namespace tidemark::simulator {
 namespace {
 
-using mirror::Custody;
+using mirror::ShardKey;
 
 constexpr Nanos kPromisedReturn = 30s;
 constexpr std::size_t kKeptSnapshots = 10;
@@ -186,8 +186,8 @@ void roll_etcd_back_to(Mayhem& m, const std::string& site, const fake::Etcd::Sna
   m.rolled_back_etcds.insert(site);
   fake::Etcd& etcd = m.cluster.world().etcd(site);
   for (const auto& [shard, unused] : m.cluster.config().shards) {
-    const auto key = wire::unpack<Custody>(etcd.get(mirror::key_of(shard)).value);
-    if (key && key->state() == Custody::HANDING_OVER)
+    const auto key = wire::unpack<ShardKey>(etcd.get(mirror::key_of(shard)).value);
+    if (key && key->state() == ShardKey::HANDING_OVER)
       m.cluster.oracle().ownership().expect_move(shard);
   }
   etcd.roll_back(old);
@@ -229,8 +229,8 @@ Status move_all_home(Mayhem& m, Chore& chore) {
 
 void move_back_and_forth(Mayhem& m) {
   auto is_ready = [&m] {
-    const admin::SiteStatus& status = m.cluster.console(m.cluster.source()).status();
-    return !m.has_lost_host && status.state == admin::State::kStreaming &&
+    const status::SiteStatus& status = m.cluster.console(m.cluster.source()).status();
+    return !m.has_lost_host && status.state == status::State::kStreaming &&
            std::ranges::all_of(status.local_copies,
                                [](const auto& copy) { return copy.second.obstacle().empty(); });
   };
@@ -249,7 +249,7 @@ Ambush::Ambush(Mayhem& m) : m_(m) {
     auto look = [this, site](const std::string& key, const env::Entry& entry) {
       if (!key.starts_with(mirror::kKeyPrefix)) return;
       on_key(site, key.substr(mirror::key_of("").size()),
-             wire::unpack<Custody>(entry.value).value_or(Custody{}));
+             wire::unpack<ShardKey>(entry.value).value_or(ShardKey{}));
     };
     m.cluster.world().etcd(site).on_write(lifetime_.guard(look));
   }
@@ -261,13 +261,13 @@ void Ambush::arm(std::vector<const Strike*> strikes) {
   if (m_.random.chance(chance_)) m_.later(m_.any_duration(), [this] { roll_back_etcd(); });
 }
 
-void Ambush::on_key(const std::string& site, const std::string& shard, const Custody& key) {
+void Ambush::on_key(const std::string& site, const std::string& shard, const ShardKey& key) {
   auto& snapshots = snapshots_[key.epoch()];
   snapshots.push_back(m_.cluster.world().etcd(site).snapshot());
   if (snapshots.size() > kKeptSnapshots) snapshots.pop_front();
-  const bool is_step = std::exchange(states_[shard], key.state()) == Custody::HANDING_OVER ||
-                       key.state() == Custody::HANDING_OVER ||
-                       (key.state() == Custody::SEALED && key.cause() == Custody::MOVE);
+  const bool is_step = std::exchange(states_[shard], key.state()) == ShardKey::HANDING_OVER ||
+                       key.state() == ShardKey::HANDING_OVER ||
+                       (key.state() == ShardKey::SEALED && key.cause() == ShardKey::MOVE);
   if (!is_step || m_.chores.is_calm()) return;
   while (m_.random.chance(chance_)) {
     m_.later(m_.random.between(0ns, m_.random.one_of<Nanos>({2ms, 30ms, 200ms, 1s})),

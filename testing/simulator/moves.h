@@ -31,14 +31,14 @@ class Ambush {
   void arm(std::vector<const Strike*> strikes);
 
  private:
-  void on_key(const std::string& site, const std::string& shard, const mirror::Custody& key);
+  void on_key(const std::string& site, const std::string& shard, const mirror::ShardKey& key);
   void spring(const std::string& shard);
   void roll_back_etcd();
 
   Mayhem& m_;
   std::vector<const Strike*> strikes_;
   double chance_ = 0;
-  std::map<std::string, mirror::Custody::State> states_;                 // By shard.
+  std::map<std::string, mirror::ShardKey::State> states_;                // By shard.
   std::map<std::uint64_t, std::deque<fake::Etcd::Snapshot>> snapshots_;  // By epoch.
   Lifetime lifetime_;
 };

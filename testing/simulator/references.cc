@@ -1,6 +1,6 @@
 #include "simulator/references.h"
 
-#include "refer/reference.h"
+#include "dedup/reference.h"
 #include "ship/protocol.h"
 #include "wire/pack.h"
 
@@ -32,7 +32,7 @@ ReferenceWatch::ReferenceWatch(Cluster& cluster) : cluster_(cluster) {
     acks_of_slow_reads += reply.ack().is_slow_to_read() ? 1 : 0;
     const auto request = head_of<ship::proto::ToStandby>(route, message);
     for (const std::uint32_t cells : request.batch().references().cells()) {
-      referred_bytes += cells * refer::kCellBytes;
+      referred_bytes += cells * dedup::kCellBytes;
     }
     if (bends_next && bend_a_reference(route, message)) bends_next = false;
   });

@@ -13,9 +13,9 @@ Tails::Tails(Hosts& hosts) : hosts_(hosts) {
 
 void Tails::on_write(const std::string& key, const env::Entry& entry) {
   if (!key.starts_with(mirror::kKeyPrefix)) return;
-  const auto custody = wire::unpack<mirror::Custody>(entry.value).value_or(mirror::Custody{});
-  if (!custody.tails().empty()) last_with_tails_[key] = custody;
-  for (const mirror::proto::TailName& tail : custody.tails()) {
+  const auto shard_key = wire::unpack<mirror::ShardKey>(entry.value).value_or(mirror::ShardKey{});
+  if (!shard_key.tails().empty()) last_with_tails_[key] = shard_key;
+  for (const mirror::proto::TailName& tail : shard_key.tails()) {
     if (known_.insert(tail.id()).second)
       newest_named_at_[{key, tail.node()}] = hosts_.world().now();
   }

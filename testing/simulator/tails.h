@@ -5,7 +5,7 @@
 #include <set>
 #include <string>
 
-#include "mirror/custody.h"
+#include "mirror/shard_key.h"
 #include "simulator/hosts.h"
 
 namespace tidemark::simulator {
@@ -25,7 +25,7 @@ class Tails {
   Hosts& hosts_;
   std::set<std::uint64_t> known_;
   std::map<std::pair<std::string, std::string>, Nanos> newest_named_at_;  // By key and node.
-  std::map<std::string, mirror::Custody> last_with_tails_;                // By key.
+  std::map<std::string, mirror::ShardKey> last_with_tails_;               // By key.
   Lifetime lifetime_;
 };
 

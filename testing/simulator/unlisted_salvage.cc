@@ -1,6 +1,6 @@
 // The promoted site goes on writing while it is compared. So the deposed image must have all that
 // was answered, and each byte of it must be exported, unless the promoted site has had it too.
-#include "history/divergence.h"
+#include "inspect/divergence.h"
 #include "simulator/commands.h"
 
 namespace tidemark::simulator {
@@ -12,7 +12,7 @@ Result<Image> read_fenced(Cluster& cluster, Chore& chore, const std::string& nam
   for (const config::Volume& volume : part.volumes) {
     node::Node* node = cluster.hosts().node(name);
     if (node == nullptr) return fail("{} is away", name);
-    const auto opened = node->open(volume.name + std::string(admin::kStaleSuffix));
+    const auto opened = node->open(volume.name + std::string(status::kStaleSuffix));
     TRY(opened);
     // An interruption leaves the read under way.
     const auto data = std::make_shared<std::optional<Result<Bytes>>>();
@@ -29,8 +29,8 @@ Result<Image> read_fenced(Cluster& cluster, Chore& chore, const std::string& nam
 }  // namespace
 
 Status salvage_by_comparing(Cluster& cluster, Chore& chore, admin::Desk& desk,
-                            const admin::SiteStatus& deposed, const Part& part) {
-  const admin::SiteStatus source = desk.look(deposed.epoch.source_site());
+                            const status::SiteStatus& deposed, const Part& part) {
+  const status::SiteStatus source = desk.look(deposed.epoch.source_site());
   if (!source.is_serving || source.epoch.number() != deposed.epoch.number() ||
       !source.node_of_shard.contains(part.shard)) {
     return fail("{} does not serve {}", source.site, part.shard);
@@ -43,7 +43,7 @@ Status salvage_by_comparing(Cluster& cluster, Chore& chore, admin::Desk& desk,
   Image promoted = cluster.oracle().promoted_image(deposed.epoch, part.name).value();
   promoted.resize(salvaged->size());
   Image left_out = *salvaged;
-  auto save = [&](const std::string&, const history::Finding& found) {
+  auto save = [&](const std::string&, const inspect::Finding& found) {
     if (const auto place = place_of(part, volume_id(found.volume))) {
       const std::uint64_t at = place->offset + found.offset;
       salvaged->replace(at, found.length, found.content);
@@ -51,13 +51,13 @@ Status salvage_by_comparing(Cluster& cluster, Chore& chore, admin::Desk& desk,
     }
     return Status{};
   };
-  const std::vector<history::Divergence::Pair> pairs{
+  const std::vector<inspect::Divergence::Pair> pairs{
       {part.shard, node, source.node_of_shard.at(part.shard)}};
-  std::optional<history::Divergence> divergence;
+  std::optional<inspect::Divergence> divergence;
   TRY(chore.await<Status>([&](const auto& done) {
     divergence.emplace(
         cluster.console(deposed.site).env(), desk.config(), pairs,
-        history::Divergence::Events{save, [](const std::string&) { return Status{}; }, done});
+        inspect::Divergence::Events{save, [](const std::string&) { return Status{}; }, done});
   }));
   if (is_swapped()) return {};
   cluster.oracle().check_salvage(deposed.epoch, part.name, *salvaged);

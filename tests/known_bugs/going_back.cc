@@ -1,6 +1,6 @@
 // Open bugs of commands that go back or change roles. test_open_commands.py says why each fails.
 #include "admin/detachment.h"
-#include "history/site_drill.h"
+#include "inspect/site_drill.h"
 #include "restore/rollback.h"
 #include "simulator/tests/scenario.h"
 
@@ -20,7 +20,7 @@ Status overwrite(Cluster& cluster, const std::string& part, std::size_t volume) 
 
 Status keep_a_snapshot(Cluster& cluster) {
   admin::Desk desk = cluster.desk();
-  history::SiteSnapshots snapshots(desk.env(), desk.config(), "west");
+  inspect::SiteSnapshots snapshots(desk.env(), desk.config(), "west");
   TRY(desk.await<Result<history::SnapshotStatus>>(
       [&](const auto& done) { snapshots.create({"good"}, done); }));
   return {};
@@ -107,8 +107,8 @@ TEST(KnownBug, APointOutlastsTheReplacementOfBothDisksInTurn) {
   cluster.run_for(10s);
   admin::Desk desk = cluster.desk();
   auto oldest = [&] {
-    history::SiteDrill drill(desk.env(), desk.config(), "west");
-    return desk.await<history::DrillStatus>([&](const auto& done) { drill.inspect(done); })
+    inspect::SiteDrill drill(desk.env(), desk.config(), "west");
+    return desk.await<inspect::DrillStatus>([&](const auto& done) { drill.inspect(done); })
         .points.at(0)
         .cut()
         .number();

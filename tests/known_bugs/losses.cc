@@ -1,7 +1,7 @@
 // Open bugs that lose data, or a part of the past. test_open_losses.py says why each fails.
 #include "admin/promotion.h"
 #include "env/whole_file.h"
-#include "history/site_drill.h"
+#include "inspect/site_drill.h"
 #include "node/host.h"
 #include "simulator/tests/scenario.h"
 #include "store/tests/rig.h"
@@ -92,8 +92,8 @@ TEST(KnownBug, AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard) {
 }
 
 Status start_drill(Cluster& cluster) {
-  history::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
-  TRY(cluster.desk().await<Result<history::DrillStatus>>(
+  inspect::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
+  TRY(cluster.desk().await<Result<inspect::DrillStatus>>(
       [&](const auto& done) { drill.start(std::nullopt, done); }));
   return {};
 }
@@ -119,15 +119,15 @@ config::Config with_history() {
 }
 
 std::vector<history::proto::Point> points_of(Cluster& cluster) {
-  history::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
+  inspect::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
   return cluster.desk()
-      .await<history::DrillStatus>([&](const auto& done) { drill.inspect(done); })
+      .await<inspect::DrillStatus>([&](const auto& done) { drill.inspect(done); })
       .points;
 }
 
 Status pledge(Cluster& cluster, const history::proto::Point& point) {
-  history::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
-  TRY(cluster.desk().await<Result<history::Reservation>>(
+  inspect::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
+  TRY(cluster.desk().await<Result<inspect::Reservation>>(
       [&](const auto& done) { drill.reserve(point.unix_ms() * 1ms, true, done); }));
   return {};
 }

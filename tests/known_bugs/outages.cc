@@ -152,7 +152,7 @@ TEST(KnownBug, ARestoreAwaitsNoCutWhileTheStandInNeedsAWord) {
   cluster.network().heal_all();
   cluster.hosts().start_the_dead();
   ASSERT_OK(cluster.await("the advice to confirm", [&] {
-    return admin::causes_of(cluster.fresh_status("east")).contains("--trust-etcd");
+    return status::causes_of(cluster.fresh_status("east")).contains("--trust-etcd");
   }));
   const Nanos began = cluster.world().now();
   ASSERT_OK(restore_east(cluster));
@@ -170,7 +170,7 @@ TEST(KnownBug, TheStandbyGivesNoNameThatARestoreHasEnded) {
   ASSERT_OK(restore_east(cluster, [&] { fake::strand(cluster.network(), "east-0", "west"); }));
   const std::string life = first_shard_of(cluster, "east-0").lives().at("s0.data");
   cluster.machine("east-0").kill();
-  admin::SiteStatus standby = cluster.desk().look("west");
+  status::SiteStatus standby = cluster.desk().look("west");
   SCOPED_TRACE("the promise");
   EXPECT_TRUE(!standby.node_of_shard.contains("s0") || standby.coverage.lives["s0.data"] == life);
 }

@@ -1,7 +1,7 @@
 // Open bugs of handovers, mirrors and who takes part in cuts. test_open_owners.py says why each
 // fails.
 #include "admin/detachment.h"
-#include "mirror/custody.h"
+#include "mirror/shard_key.h"
 #include "simulator/tests/scenario.h"
 #include "wire/pack.h"
 
@@ -24,8 +24,8 @@ TEST(KnownBug, AConfirmedHeirDoesNotServeWithoutTheOldOwnersLaterWrites) {
   cluster.machine("east-0").kill();
   const auto backup = etcd.snapshot();
   ASSERT_TRUE(cluster.world().run_until([&] {
-    return wire::unpack<mirror::Custody>(etcd.get(mirror::key_of("s0")).value)->state() ==
-           mirror::Custody::HANDING_OVER;
+    return wire::unpack<mirror::ShardKey>(etcd.get(mirror::key_of("s0")).value)->state() ==
+           mirror::ShardKey::HANDING_OVER;
   }));
   cluster.network().partition("east-1", "west");
   cluster.run_for(3s);
@@ -95,7 +95,7 @@ TEST(KnownBug, TwoNodesCannotFenceTheSourceWithAnUnsignedEpoch) {
       cluster.hosts().node("west-0")->record().committed();
   for (const char* node : {"west-0", "west-1"}) {
     const auto channel = cluster.console("west").env().network.connect(
-        node, admin::kService, {}, {[](const auto&) {}, [](const auto&) {}});
+        node, status::kService, {}, {[](const auto&) {}, [](const auto&) {}});
     channel->send(wire::pack(order));
     cluster.world().run_for(200ms);
   }

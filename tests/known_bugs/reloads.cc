@@ -1,5 +1,5 @@
 // Open bugs where a reload meets something else. test_open_reloads.py says why each fails.
-#include "mirror/custody.h"
+#include "mirror/shard_key.h"
 #include "simulator/tests/scenario.h"
 #include "wire/images.h"
 #include "wire/pack.h"
@@ -20,8 +20,8 @@ TEST(KnownBug, AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby) {
   cluster.run_for(5s);
   cluster.machine("east-0").kill();
   ASSERT_TRUE(cluster.world().run_until([&] {
-    return wire::unpack<mirror::Custody>(etcd.get(mirror::key_of("s0")).value)->state() ==
-           mirror::Custody::HANDING_OVER;
+    return wire::unpack<mirror::ShardKey>(etcd.get(mirror::key_of("s0")).value)->state() ==
+           mirror::ShardKey::HANDING_OVER;
   }));
   cluster.machine("east-1").pause();
   config::Config file = cluster.config();

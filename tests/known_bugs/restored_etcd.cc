@@ -38,7 +38,7 @@ TEST(KnownBug, AnHeirThatSleptLosesNoWriteWhenEtcdShowsItsHandoverAgain) {
   ASSERT_OK(start_mirrored(cluster));
   fake::Etcd& etcd = cluster.world().etcd("east");
   cluster.machine("east-0").power_cut();
-  ASSERT_OK(await_key_of_s0(cluster, mirror::Custody::SEALED));
+  ASSERT_OK(await_key_of_s0(cluster, mirror::ShardKey::SEALED));
   const auto sealed = etcd.snapshot();
   ASSERT_TRUE(cluster.world().run_until(
       [&] { return !cluster.hosts().node("east-1")->record().epoch().moves().empty(); }));

@@ -4,8 +4,8 @@ from drills import connect
 from expected import promise, shows
 from harness import Lab
 from steps import BLOCK, small_lab
-from test_backup import exports_of
-from test_going_back_repaired import make_a_copy_differ
+from recovery.test_backup import exports_of
+from recovery.test_going_back_repaired import make_a_copy_differ
 
 
 @shows("K23: a repair changes a snapshot that exists already.")

@@ -5,7 +5,7 @@ from drills import write_and_replicate
 from expected import promise, shows
 from harness import Lab, wait_until
 from steps import BLOCK, MAIL, small_lab
-from test_rollback_upgrade import RELEASED, upgrade
+from upgrade.test_rollback_upgrade import RELEASED, upgrade
 
 
 @shows("K17: a rollback keeps another database's write that depended on one that it undoes.")

@@ -9,14 +9,14 @@ from typing import Iterator
 import nbd
 import pytest
 
-import test_released
+from upgrade import test_released
 from deployment import Deployment
 from drills import next_point
 from expected import may_show, promise
 from harness import wait_until
 from harness.programs import xxh3
 from steps import comes_true
-from test_rollback_upgrade import RELEASED, SIZE, leave_half_done, upgrade
+from upgrade.test_rollback_upgrade import RELEASED, SIZE, leave_half_done, upgrade
 
 
 @contextmanager

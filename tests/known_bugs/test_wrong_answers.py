@@ -12,7 +12,7 @@ from expected import may_show, promise, shows
 from harness import Lab, run, wait_until
 from mail_host import PROXY
 from steps import BLOCK, MAIL, comes_true, remove_table, small_lab, without_database
-from test_mark_keys import public_cell
+from disks.test_mark_keys import public_cell
 
 
 @shows("K30: with the key of format 2, which follows from ca.crt, a crafted write is refused.")

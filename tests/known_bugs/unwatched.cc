@@ -1,6 +1,6 @@
 // Faults that look like something else to the nodes. test_open_unwatched.py says why each fails.
+#include "monitor/lookout.h"
 #include "simulator/tests/scenario.h"
-#include "watch/lookout.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -43,14 +43,14 @@ TEST(KnownBug, AFrozenNodesMetricsUnderstateNoLag) {
   fake::Machine& machine = cluster.machine("west-0");
   config::Config config = cluster.config();
   config.nodes.at("west-0").http_address.emplace();
-  watch::Lookout lookout(machine.env(), config, config.nodes.at("west-0"), [](watch::View&) {});
+  monitor::Lookout lookout(machine.env(), config, config.nodes.at("west-0"), [](monitor::View&) {});
   cluster.network().partition("east", "west");
   cluster.run_for(3s);
   machine.pause();
   machine.clock().freeze(1min);
   cluster.run_for(1min);
   machine.resume();
-  const watch::View view = lookout.look(watch::Lookout::Viewer::kScraper);
+  const monitor::View view = lookout.look(monitor::Lookout::Viewer::kScraper);
   SCOPED_TRACE("the promise");
   EXPECT_GE(view.outlook ? view.outlook->here.lag.value_or(1h) : 1h, 1min);
 }

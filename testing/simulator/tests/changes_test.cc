@@ -1,10 +1,10 @@
 // Reloads and detaches that meet other faults.
 #include "admin/detachment.h"
-#include "history/protocol.h"
-#include "history/site_drill.h"
-#include "history/verification.h"
+#include "inspect/site_drill.h"
+#include "inspect/verification.h"
 #include "simulator/commands.h"
 #include "simulator/tests/scenario.h"
+#include "undo/protocol.h"
 #include "wire/members.h"
 
 namespace tidemark::simulator {
@@ -144,7 +144,7 @@ TEST(Changes, ANewShardThatBeganOnALentDiskIsRestoredWithoutAnImage) {
   auto put_back = mayhem.loans.take_own_disk("east-1");
   cluster.hosts().wipe("east-1");
   cluster.hosts().start("east-1");
-  cluster.run_for(mirror::kPatienceWithStandby + 3s);
+  cluster.run_for(notes::kPatienceWithStandby + 3s);
   put_back();
   EXPECT_TRUE(mayhem.loans.began_on_a_lent_disk("s10"));
   cluster.network().heal_all();
@@ -254,8 +254,8 @@ TEST(Changes, ADrillRefusesAVolumeThatJoinedAfterItsCut) {
   edit(cluster, add_volume);
   ASSERT_OK(reload(cluster));
   ASSERT_OK(cluster.catch_up());
-  history::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
-  std::optional<Result<history::DrillStatus>> started;
+  inspect::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
+  std::optional<Result<inspect::DrillStatus>> started;
   drill.start(before, [&](auto status) { started = std::move(status); });
   ASSERT_OK(cluster.await("the drill", [&] { return started.has_value(); }));
   ASSERT_OK(*started);
@@ -281,7 +281,7 @@ TEST(Changes, AVolumeThatADetachedShardsImageLacksIsWithheldWhenItIsAddedAgain) 
   cluster.console("west").begin_promotion();
   ASSERT_OK(cluster.await_command("west"));
   restart_on_the_file(cluster, "west-0");
-  cluster.run_for(mirror::kPatienceWithStandby + 2s);
+  cluster.run_for(notes::kPatienceWithStandby + 2s);
   EXPECT_OK(cluster.hosts().node("west-0")->open("new@stale"));
   EXPECT_OK(cluster.oracle().verdict());
 }
@@ -337,7 +337,7 @@ TEST(Changes, AVolumeIsLackingInThePastFromItsFirstCommitOn) {
     return status.is_in_step() && status.pending_volumes().empty() &&
            status.incomplete_volumes().empty();
   }));
-  const admin::Coverage coverage = admin::coverage_of(cluster.config(), {}, {&status});
+  const status::Coverage coverage = status::coverage_of(cluster.config(), {}, {&status});
   EXPECT_THAT(coverage.lacking_at(cluster.config(), before), Contains("new"));
 }
 
@@ -405,11 +405,11 @@ TEST(Changes, VerifyLeavesOutWhatThePromotedCutDoesNotServe) {
   cluster.network().heal_all();
   ASSERT_OK(cluster.rejoin("east"));
   cluster.run_for(3s);
-  std::optional<history::Outcome> outcome;
-  const history::Verification verification(
+  std::optional<inspect::Outcome> outcome;
+  const inspect::Verification verification(
       cluster.console("west").env(), cluster.config(), {}, {},
-      {[](const history::Finding& found) { ADD_FAILURE() << "it differs at " << found.offset; },
-       [&](history::Outcome given) { outcome = std::move(given); }});
+      {[](const inspect::Finding& found) { ADD_FAILURE() << "it differs at " << found.offset; },
+       [&](inspect::Outcome given) { outcome = std::move(given); }});
   ASSERT_OK(cluster.await("the verify", [&] { return outcome.has_value(); }));
   EXPECT_THAT(outcome->problems, testing::IsEmpty());
 }
@@ -457,7 +457,7 @@ TEST(Changes, ADetachedShardThatMissedTheRejoinIsNotLeftFenced) {
   cluster.run_for(2s);
   cluster.network().heal_all();
   cluster.world().etcd("east").faults() = {};
-  cluster.run_for(mirror::kPatienceWithStandby + 3s);
+  cluster.run_for(notes::kPatienceWithStandby + 3s);
   EXPECT_FALSE(cluster.hosts().node("east-1")->open("s1.log"));
   EXPECT_OK(cluster.hosts().node("east-1")->open("s1.log@stale"));
 }

@@ -255,7 +255,7 @@ TEST(Status, SaysWhyAShardDoesNotServeWhileItsStandInLingers) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start(kLight));
   ASSERT_OK(cluster.catch_up());
-  admin::Answers answers{.highest = cluster.hosts().node("east-0")->record()};
+  status::Answers answers{.highest = cluster.hosts().node("east-0")->record()};
   for (const char* node : {"east-0", "east-1"}) {
     answers.nodes[node] = cluster.hosts().node(node)->status({});
   }
@@ -265,7 +265,7 @@ TEST(Status, SaysWhyAShardDoesNotServeWhileItsStandInLingers) {
   stand_in.set_is_stand_in(true);
   stand_in.set_phase(admin::proto::ShardStatus::RECEIVING);
   returned.set_is_connected(false);
-  const admin::SiteStatus status = admin::summarize(cluster.config(), "east", answers);
+  const status::SiteStatus status = status::summarize(cluster.config(), "east", answers);
   EXPECT_FALSE(status.is_serving);
   EXPECT_THAT(status.problems, testing::Contains(HasSubstr("s1: its node is back")));
 }
@@ -282,8 +282,8 @@ TEST(Status, AnOldDiskIsNotCalledPromotableWhileEtcdIsDown) {
   cluster.hosts().start("west-0");
   cluster.run_for(2s);
   // The console remembers the later commit, as a command that starts now cannot.
-  admin::Survey survey(cluster.console("west").env(), cluster.config(), "west");
-  admin::SiteStatus status;
+  status::Survey survey(cluster.console("west").env(), cluster.config(), "west");
+  status::SiteStatus status;
   survey.ask_afresh(
       [&](const auto& answers) { status = summarize(cluster.config(), "west", answers); });
   cluster.run_for(1s);

@@ -27,7 +27,7 @@ class NoRoute : public testing::Test {
     }
     EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h), 1s);
   }
-  const admin::Problems& problems() { return cluster.fresh_status("east").problems; }
+  const status::Problems& problems() { return cluster.fresh_status("east").problems; }
 
   Cluster cluster{1, {.east_nodes = 4, .shards = 4}};
 };

@@ -46,7 +46,7 @@ TEST_F(Disks, ASourceThatReusesShippedPositionsIsFoundOutByTheStandby) {
   cluster.world().etcd("east").roll_back(old_etcd);
   cluster.hosts().start("east-0");
   ASSERT_OK(cluster.confirm("east"));
-  cluster.run_for(mirror::kPatienceWithStandby + 1s);
+  cluster.run_for(notes::kPatienceWithStandby + 1s);
   const auto volume = cluster.hosts().node("east-0")->open("s0.data");
   ASSERT_OK(volume);
   (*volume)->write(0, Bytes(200 * kKiB, 'x'), true, [](const Status&) {});

@@ -1,5 +1,5 @@
 // One source node calls the standby's copy of another node's shard.
-#include "mirror/custody.h"
+#include "mirror/shard_key.h"
 #include "ship/batch.h"
 #include "simulator/tests/scenario.h"
 #include "wire/pack.h"
@@ -67,10 +67,10 @@ TEST(Door, AStandInWithTheSealCannotWriteWhatTheOwnerDidNot) {
   ASSERT_OK(cluster.catch_up());
   cluster.hosts().stop("east-0");
   cluster.run_for(4s);
-  mirror::Custody seal;
+  mirror::ShardKey seal;
   const env::Env env = cluster.machine("east-1").env();
   env.etcd.get_latest(mirror::key_of("s0"), [&](Result<env::Entry> entry) {
-    seal = mirror::parse_key("s0", std::move(entry))->custody;
+    seal = mirror::parse_key("s0", std::move(entry))->shard_key;
   });
   ASSERT_OK(cluster.await("the seal", [&] { return seal.state() == seal.SEALED; }));
 

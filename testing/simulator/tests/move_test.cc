@@ -25,7 +25,7 @@ class Move : public testing::Test {
     ASSERT_OK(cluster_->start(kLight));
     ASSERT_OK(cluster_->await("no exposure", [&] { return east().exposures.empty(); }));
   }
-  const admin::SiteStatus& east() { return cluster_->fresh_status("east"); }
+  const status::SiteStatus& east() { return cluster_->fresh_status("east"); }
 
   // Gives the error, if any.
   std::string move(const admin::MoveWish& wish) {

@@ -1,15 +1,16 @@
-#include "admin/observer.h"
+#include "status/observer.h"
 
-#include "admin/outlook.h"
 #include "fake/strand.h"
 #include "ship/protocol.h"
 #include "simulator/tests/scenario.h"
+#include "status/outlook.h"
 #include "wire/pack.h"
 
 namespace tidemark::simulator {
 namespace {
 
-admin::Outlook look(Cluster& cluster, admin::Observer& observer, const std::string& site = "west") {
+status::Outlook look(Cluster& cluster, status::Observer& observer,
+                     const std::string& site = "west") {
   int answered = 0;
   observer.ask_here([&] { ++answered; });
   observer.ask_there([&] { ++answered; });
@@ -17,8 +18,8 @@ admin::Outlook look(Cluster& cluster, admin::Observer& observer, const std::stri
   return assess(cluster.config(), site, observer.observation());
 }
 
-admin::Outlook look_at_source(Cluster& cluster) {
-  admin::Observer observer(cluster.console("east").env(), cluster.config(), "east");
+status::Outlook look_at_source(Cluster& cluster) {
+  status::Observer observer(cluster.console("east").env(), cluster.config(), "east");
   return look(cluster, observer, "east");
 }
 
@@ -28,7 +29,7 @@ TEST(Observer, AgreesWithANewOneAfterTheStandbyHasLostEverything) {
   ASSERT_OK(cluster.start(kLight));
   cluster.run_for(20s);
   const env::Env env = cluster.console("west").env();
-  admin::Observer watcher(env, cluster.config(), "west");
+  status::Observer watcher(env, cluster.config(), "west");
   const std::uint64_t old_cut = look(cluster, watcher).here.committed_cut;
 
   cluster.hosts().wipe("west-0");
@@ -36,12 +37,12 @@ TEST(Observer, AgreesWithANewOneAfterTheStandbyHasLostEverything) {
   cluster.hosts().start("east-0");
   cluster.hosts().start("west-0");
   cluster.run_for(8s);
-  admin::Observer newcomer(env, cluster.config(), "west");
-  const admin::SiteStatus fresh = look(cluster, newcomer).here;
-  ASSERT_EQ(fresh.state, admin::State::kStreaming);
+  status::Observer newcomer(env, cluster.config(), "west");
+  const status::SiteStatus fresh = look(cluster, newcomer).here;
+  ASSERT_EQ(fresh.state, status::State::kStreaming);
   ASSERT_LT(fresh.committed_cut, old_cut);
 
-  const admin::SiteStatus watched = look(cluster, watcher).here;
+  const status::SiteStatus watched = look(cluster, watcher).here;
   EXPECT_EQ(watched.state, fresh.state);
   EXPECT_TRUE(watched.is_promotable);
   EXPECT_LT(watched.committed_cut, old_cut);
@@ -55,7 +56,7 @@ TEST(Observer, DoesNotOfferAnImageThatASilentLeaderHasPassed) {
   const std::string other = leader == "west-0" ? "west-1" : "west-0";
   cluster.network().partition(other, "east");
   cluster.run_for(5s);  // So the leader takes the stream, whichever node that is.
-  admin::Observer watcher(cluster.console("west").env(), cluster.config(), "west");
+  status::Observer watcher(cluster.console("west").env(), cluster.config(), "west");
   ASSERT_TRUE(look(cluster, watcher).here.is_promotable);
   cluster.network().partition(other, leader);
   cluster.network().partition(leader, "west-operator");
@@ -77,14 +78,14 @@ TEST(Observer, DoesNotKnowWithoutEtcdWhatASilentLeaderHasPassed) {
   const std::string other = leader == "west-0" ? "west-1" : "west-0";
   cluster.network().partition(other, "east-0");
   cluster.run_for(5s);
-  admin::Observer watcher(cluster.console("east").env(), cluster.config(), "east");
+  status::Observer watcher(cluster.console("east").env(), cluster.config(), "east");
   ASSERT_EQ(look(cluster, watcher, "east").there->promotable(), true);
   cluster.network().partition(other, leader);
   cluster.network().partition(leader, "east-operator");
   cluster.run_for(300ms);
-  const admin::Outlook outlook = look(cluster, watcher, "east");
+  const status::Outlook outlook = look(cluster, watcher, "east");
   EXPECT_EQ(outlook.there->promotable(), std::nullopt);
-  EXPECT_EQ(judge(outlook, 30s).health, admin::Health::kUnknown);
+  EXPECT_EQ(judge(outlook, 30s).health, status::Health::kUnknown);
   cluster.network().heal_all();
   cluster.run_for(5s);
   cluster.machine(cluster.fresh_status("west").leader).kill();
@@ -102,8 +103,8 @@ TEST(SourceStatus, HasNoLagOnceEmptyCopiesTurnItAway) {
     cluster.hosts().start(node);
   }
   cluster.run_for(6s);
-  const admin::SiteStatus& status = cluster.fresh_status("east");
-  EXPECT_EQ(status.state, admin::State::kDisconnected);
+  const status::SiteStatus& status = cluster.fresh_status("east");
+  EXPECT_EQ(status.state, status::State::kDisconnected);
   EXPECT_FALSE(status.lag);
 }
 
@@ -127,11 +128,11 @@ TEST(SourceStatus, HasNoLagWhileNobodyHearsTheStandby) {
   cluster.network().partition("east", "west");
   cluster.hosts().wipe("west-0");
   cluster.run_for(10s);
-  const admin::Outlook outlook = look_at_source(cluster);
+  const status::Outlook outlook = look_at_source(cluster);
   EXPECT_FALSE(outlook.here.lag);
   EXPECT_GT(outlook.unconfirmed_lag, 10s);
-  EXPECT_EQ(judge(outlook, 30s).health, admin::Health::kUnknown);
-  EXPECT_EQ(judge(outlook, 5s).health, admin::Health::kCritical);
+  EXPECT_EQ(judge(outlook, 30s).health, status::Health::kUnknown);
+  EXPECT_EQ(judge(outlook, 5s).health, status::Health::kCritical);
 }
 
 TEST(SourceStatus, CallsANewShardUnprotectedThatHasNotReachedTheStandby) {
@@ -147,7 +148,7 @@ TEST(SourceStatus, CallsANewShardUnprotectedThatHasNotReachedTheStandby) {
     return cluster.hosts().node("east-2")->open("s9.data").has_value();
   }));
   cluster.run_for(3s);
-  const admin::Outlook outlook = look_at_source(cluster);
+  const status::Outlook outlook = look_at_source(cluster);
   EXPECT_THAT(outlook.here.coverage.unprotected_volumes, testing::ElementsAre("s9.data", "s9.log"));
   EXPECT_THAT(outlook.unserved_databases, testing::IsEmpty());
   cluster.network().heal_all();
@@ -170,11 +171,11 @@ TEST(SourceStatus, CallsEveryDatabaseDownWhileWritesAreStopped) {
 TEST(SourceStatus, CallsANodeThatIsTooOldToStandInAnExposure) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start(kLight));
-  const admin::Outlook upgraded = look_at_source(cluster);
+  const status::Outlook upgraded = look_at_source(cluster);
   const auto names_it = testing::Contains(testing::HasSubstr("east-1: cannot stand in"));
   EXPECT_THAT(upgraded.exposures, testing::Not(names_it));
-  admin::Observation seen = upgraded.seen;
-  const auto mixed = std::make_shared<admin::Answers>(*seen.here.answers);
+  status::Observation seen = upgraded.seen;
+  const auto mixed = std::make_shared<status::Answers>(*seen.here.answers);
   mixed->nodes.at("east-1").mutable_fitness()->clear_shows_mandates();
   seen.here.answers = mixed;
   EXPECT_THAT(assess(cluster.config(), "east", seen).exposures, names_it);
@@ -196,7 +197,7 @@ TEST(SourceStatus, BlamesALinkThatConnectsAndDeliversNothing) {
     cluster.run_for(100ms);
     if (!first_shard_of(cluster, "east-0").is_connected()) cluster.network().heal_all();
     if (step < 100 || step % 5 != 0) continue;
-    const admin::Outlook outlook = look_at_source(cluster);
+    const status::Outlook outlook = look_at_source(cluster);
     ASSERT_TRUE(outlook.stall);
     EXPECT_EQ(outlook.stall->cause, "link");
     blamed += outlook.stall->text.contains("MTU") ? 1 : 0;
@@ -222,7 +223,7 @@ TEST(SourceStatus, NeverTakesALinkThatDropsLargeBatchesForABacklog) {
       cluster.network().heal_all();
     }
     if (step < 70 || step % 5 != 0) continue;
-    const admin::Outlook outlook = look_at_source(cluster);
+    const status::Outlook outlook = look_at_source(cluster);
     ASSERT_TRUE(outlook.stall);
     EXPECT_TRUE(outlook.stall->is_fault) << "at step " << step;
   }

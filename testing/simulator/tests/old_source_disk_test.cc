@@ -1,9 +1,9 @@
 // Who can tell that a source's disk is old, empty, current or new, when some of them are away.
 #include "admin/confirm.h"
-#include "admin/observer.h"
-#include "admin/orders.h"
 #include "fake/strand.h"
 #include "simulator/tests/scenario.h"
+#include "status/observer.h"
+#include "status/orders.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -92,9 +92,9 @@ TEST(DeposedSource, HearsOfItFromAStatusThatReachesBothSites) {
   group.oracle().expect_handover(true);
   group.hosts().start("east-0");
   group.run_for(1s);
-  admin::Observer observer(group.console("east").env(), group.config(), "east");
+  status::Observer observer(group.console("east").env(), group.config(), "east");
   for (const auto ask :
-       {&admin::Observer::ask_here, &admin::Observer::ask_there, &admin::Observer::ask_here}) {
+       {&status::Observer::ask_here, &status::Observer::ask_there, &status::Observer::ask_here}) {
     bool is_done = false;
     (observer.*ask)([&] { is_done = true; });
     ASSERT_OK(group.await("answers", [&] { return is_done; }));
@@ -332,7 +332,7 @@ TEST_F(StaleSeal, IsTrustedOnTheOperatorsWordAfterTheWholeSiteWasDown) {
   group.run_for(1s);
   EXPECT_EQ(group.oracle().whole_cut(), stalled);
   EXPECT_GT(group.oracle().committed_cut(), newest);
-  EXPECT_THAT(admin::causes_of(group.fresh_status("east")),
+  EXPECT_THAT(status::causes_of(group.fresh_status("east")),
               HasSubstr("`tidemark confirm --trust-etcd`"));
   auto desk = group.desk();
   ASSERT_OK(admin::confirm(desk, "east", true, true));

@@ -119,7 +119,7 @@ TEST(Oracle, PassesASalvageByComparisonButNotOneThatLeavesAWriteOut) {
   ASSERT_OK(cluster.promote("west"));
   cluster.network().heal_all();
   cluster.run_for(4s);
-  const admin::SiteStatus deposed = cluster.fresh_status("east");
+  const status::SiteStatus deposed = cluster.fresh_status("east");
   const Part& part = cluster.hosts().parts().at("s0");
   Chores chores(cluster);
   chores.begin([&](Chore& chore) {
@@ -195,7 +195,7 @@ TEST(Oracle, NoticesALagThatIsTooSmall) {
   ASSERT_OK(cluster.start(kLight));
   cluster.network().partition("east", "west");
   cluster.run_for(2s);
-  admin::SiteStatus status = cluster.fresh_status("west");
+  status::SiteStatus status = cluster.fresh_status("west");
   ASSERT_OK(cluster.oracle().verdict());
   *status.lag -= 500ms;
   cluster.oracle().check_status(status, cluster.world().now());

@@ -1,16 +1,16 @@
-#include "admin/outlook.h"
+#include "status/outlook.h"
 
 #include "simulator/tests/scenario.h"
 
 namespace tidemark::simulator {
 namespace {
 
-admin::Outlook look_at_east(Cluster& cluster) {
+status::Outlook look_at_east(Cluster& cluster) {
   admin::Desk desk = cluster.desk();
-  admin::Observation seen;
-  seen.here.answers = std::make_shared<admin::Answers>(desk.ask("east"));
-  seen.there.answers = std::make_shared<admin::Answers>(desk.ask("west"));
-  return admin::assess(cluster.config(), "east", std::move(seen));
+  status::Observation seen;
+  seen.here.answers = std::make_shared<status::Answers>(desk.ask("east"));
+  seen.there.answers = std::make_shared<status::Answers>(desk.ask("west"));
+  return status::assess(cluster.config(), "east", std::move(seen));
 }
 
 TEST(Outlook, ASiteThatTheCommandCannotReachLeavesSurvivalUnknown) {
@@ -21,8 +21,8 @@ TEST(Outlook, ASiteThatTheCommandCannotReachLeavesSurvivalUnknown) {
   cluster.run_for(3s);
   EXPECT_EQ(look_at_east(cluster).survives_one_loss, true);
   cluster.network().partition("east-operator", "west");
-  const admin::Outlook blind = look_at_east(cluster);
-  EXPECT_EQ(blind.there->state, admin::State::kUnreachable);
+  const status::Outlook blind = look_at_east(cluster);
+  EXPECT_EQ(blind.there->state, status::State::kUnreachable);
   EXPECT_EQ(blind.survives_one_loss, std::nullopt);
   EXPECT_TRUE(blind.here.lag.has_value());
 }
@@ -31,11 +31,11 @@ TEST(Outlook, AHostThatOnlyTheCommandCannotReachIsNotCalledDown) {
   Cluster cluster(1);
   ASSERT_OK(cluster.start(kLight));
   cluster.network().partition("east-operator", "east-1");
-  const admin::Outlook blind = look_at_east(cluster);
+  const status::Outlook blind = look_at_east(cluster);
   EXPECT_THAT(blind.unserved_databases, testing::IsEmpty());
   EXPECT_THAT(blind.unconfirmed_databases, testing::ElementsAre("s1"));
   EXPECT_TRUE(blind.shards.at("s1").may_serve);
-  EXPECT_EQ(admin::judge(blind, 30s).health, admin::Health::kUnknown);
+  EXPECT_EQ(status::judge(blind, 30s).health, status::Health::kUnknown);
 
   cluster.machine("east-1").power_cut();
   cluster.run_for(5s);
@@ -45,11 +45,11 @@ TEST(Outlook, AHostThatOnlyTheCommandCannotReachIsNotCalledDown) {
 TEST(Outlook, AHostWithAnExpiredCertificateIsNotCalledDown) {
   Cluster cluster(1);
   ASSERT_OK(cluster.start(kLight));
-  admin::Answers answers = cluster.desk().ask("east");
+  status::Answers answers = cluster.desk().ask("east");
   answers.nodes.erase("east-1");
   answers.silent["east-1"] = "its certificate is refused: certificate has expired";
-  const admin::Outlook outlook =
-      admin::assess(cluster.config(), "east", {{std::make_shared<admin::Answers>(answers)}, {}});
+  const status::Outlook outlook =
+      status::assess(cluster.config(), "east", {{std::make_shared<status::Answers>(answers)}, {}});
   EXPECT_TRUE(outlook.is_service_unknown());
   EXPECT_EQ(outlook.here.fitness.certificate_time_left, 0s);
 }

@@ -1,6 +1,6 @@
 // Which node a promotion gives each shard to, and which orders a node still takes.
-#include "admin/orders.h"
 #include "simulator/tests/scenario.h"
+#include "status/orders.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -83,7 +83,7 @@ TEST_F(Owners, ANodeWhoseDiskFailsItsVoteGetsNoShard) {
 
 TEST_F(Owners, AnOrderToEnterIsRefusedOnceCommitsHavePassedIt) {
   const wire::SiteRecord then = hosts.node("west-0")->record();
-  admin::Survey late(cluster.console("west").env(), cluster.config(), "west");
+  status::Survey late(cluster.console("west").env(), cluster.config(), "west");
   late.learn(then);
   admin::proto::Request order;
   order.mutable_enter()->set_number(2);
@@ -91,8 +91,8 @@ TEST_F(Owners, AnOrderToEnterIsRefusedOnceCommitsHavePassedIt) {
   *order.mutable_enter()->mutable_parent_cut() = then.committed();
   cluster.run_for(3s);
 
-  const auto answers = cluster.desk().await<Result<admin::Answers>>(
-      [&](const auto& done) { admin::collect_answers(late, order, done); });
+  const auto answers = cluster.desk().await<Result<status::Answers>>(
+      [&](const auto& done) { status::collect_answers(late, order, done); });
   EXPECT_THAT(answers ? "" : answers.error().message, HasSubstr("commits have passed"));
   ASSERT_OK(cluster.catch_up());
   EXPECT_OK(cluster.promote("west"));
@@ -100,10 +100,10 @@ TEST_F(Owners, AnOrderToEnterIsRefusedOnceCommitsHavePassedIt) {
 
 // One node could take it, while another that has just thawed commits a later cut.
 TEST_F(Owners, AnOrderWithoutEtcdIsRefusedWhenCommitsAreAboutToGoOn) {
-  admin::Survey late(cluster.console("west").env(), cluster.config(), "west");
+  status::Survey late(cluster.console("west").env(), cluster.config(), "west");
   auto give = [&](const admin::proto::Request& order) {
-    return cluster.desk().await<Result<admin::Answers>>(
-        [&](const auto& done) { admin::collect_answers(late, order, done); });
+    return cluster.desk().await<Result<status::Answers>>(
+        [&](const auto& done) { status::collect_answers(late, order, done); });
   };
   admin::proto::Request order;
   order.set_freeze(true);

@@ -93,7 +93,7 @@ TEST(Promotion, KilledAtEachStepWithOneShardsCycleMissingEndsOnOneCut) {
     cluster.run_for(200ms);
     cut_power(cluster, "east");
     // A promotion also takes a cut that every shard holds, and that is not committed yet.
-    const admin::SiteStatus before =
+    const status::SiteStatus before =
         admin::Desk(cluster.console("west").env(), cluster.config(), await_in(cluster.world()), {})
             .look("west");
     const std::uint64_t committed =
@@ -293,9 +293,9 @@ TEST(Status, ADeposedSiteHasAProblemUntilEveryNodeIsFenced) {
   fake::strand(cluster.network(), "east-1", "west");
   cluster.network().partition("east-1", "east-0");
   ASSERT_OK(cluster.promote("west"));
-  const admin::SiteStatus& east = cluster.console("east").status();
+  const status::SiteStatus& east = cluster.console("east").status();
   ASSERT_OK(cluster.await("a fence", [&] { return east.role == wire::Role::kDeposed; }));
-  EXPECT_EQ(east.state, admin::State::kFencing);
+  EXPECT_EQ(east.state, status::State::kFencing);
   EXPECT_THAT(east.problems,
               testing::Contains(HasSubstr(
                   "[old-epoch] east-1: has not heard of epoch 2 yet, and may still take writes")));
@@ -316,7 +316,7 @@ class Fence : public testing::Test {
     ASSERT_TRUE(cluster.traffic().client("east", "s0").is_ready());
     cluster.network().heal_all();
     ASSERT_OK(cluster.await("the fence", [&] {
-      return cluster.console("east").status().state == admin::State::kFenced;
+      return cluster.console("east").status().state == status::State::kFenced;
     }));
   }
 

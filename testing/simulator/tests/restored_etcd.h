@@ -1,7 +1,7 @@
 // A shard gives up its mirror and goes alone, and etcd is then put back to before that.
 #pragma once
 
-#include "mirror/custody.h"
+#include "mirror/shard_key.h"
 #include "simulator/tests/scenario.h"
 #include "wire/pack.h"
 
@@ -13,10 +13,11 @@ inline Status start_mirrored(Cluster& cluster) {
   return cluster.catch_up();
 }
 
-inline Status await_key_of_s0(Cluster& cluster, mirror::Custody::State state) {
+inline Status await_key_of_s0(Cluster& cluster, mirror::ShardKey::State state) {
   return cluster.await("the key", [&] {
     const env::Entry entry = cluster.world().etcd("east").get(mirror::key_of("s0"));
-    return wire::unpack<mirror::Custody>(entry.value).value_or(mirror::Custody{}).state() == state;
+    return wire::unpack<mirror::ShardKey>(entry.value).value_or(mirror::ShardKey{}).state() ==
+           state;
   });
 }
 
@@ -33,7 +34,7 @@ inline Status forget_that_it_went_alone(Cluster& cluster, bool has_link) {
   if (!has_link) cluster.network().partition("east-0", "west");
   cluster.machine("east-1").pause();
   cluster.network().partition("east-0", "east-1");
-  TRY(await_key_of_s0(cluster, mirror::Custody::ALONE));
+  TRY(await_key_of_s0(cluster, mirror::ShardKey::ALONE));
   cluster.run_for(500ms);
   cluster.machine("east-0").pause();
   cluster.world().etcd("east").roll_back(backup);

@@ -16,7 +16,7 @@ TEST(RestoredEtcd, ALeaderThatWasFrozenHandsNothingOverOnASealThatWasBrokenMeanw
   ASSERT_OK(start_mirrored(cluster));
   fake::Etcd& etcd = cluster.world().etcd("east");
   cluster.machine("east-0").kill();
-  ASSERT_OK(await_key_of_s0(cluster, mirror::Custody::SEALED));
+  ASSERT_OK(await_key_of_s0(cluster, mirror::ShardKey::SEALED));
   cluster.run_for(2s);
   const std::string leader = cluster.hosts().node("east-1")->status({}).leader();
   const auto sealed = etcd.snapshot();

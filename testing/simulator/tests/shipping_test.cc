@@ -226,7 +226,7 @@ TEST_F(Backlog, AnOverflowDrainsOnTimeWhileWritesTakeNineTenthsOfTheLink) {
   cluster.network().heal_all();
   EXPECT_OK(cluster.await(
       "streaming",
-      [&] { return cluster.console("east").status().state == admin::State::kStreaming; },
+      [&] { return cluster.console("east").status().state == status::State::kStreaming; },
       predicted));
 }
 

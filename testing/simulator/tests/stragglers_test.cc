@@ -34,7 +34,7 @@ TEST(Stragglers, AHostThatShipsSlowerThanItWritesIsOne) {
   for (int write = 0; write < 240; ++write) {
     cluster.traffic().client("east", "s2").write({1, 0, 256 * kKiB}, false);
     cluster.run_for(250ms);
-    const admin::SiteStatus& status = cluster.fresh_status("west");
+    const status::SiteStatus& status = cluster.fresh_status("west");
     worst = std::max(worst, (status.newest ? status.newest->lag : status.lag).value_or(1h));
   }
   EXPECT_LT(worst / 1s, 10);

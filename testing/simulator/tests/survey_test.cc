@@ -1,4 +1,4 @@
-#include "admin/survey.h"
+#include "status/survey.h"
 
 #include "simulator/cluster.h"
 #include "simulator/expect.h"
@@ -10,10 +10,10 @@ namespace {
 TEST(Survey, HearsANodeThatRestartedSinceTheLastRound) {
   Cluster cluster;
   ASSERT_OK(cluster.start());
-  admin::Survey survey(cluster.console("west").env(), cluster.config(), "west");
+  status::Survey survey(cluster.console("west").env(), cluster.config(), "west");
   auto ask = [&] {
-    std::optional<admin::Answers> answers;
-    survey.ask({}, 1s, [&](admin::Answers all) { answers = std::move(all); });
+    std::optional<status::Answers> answers;
+    survey.ask({}, 1s, [&](status::Answers all) { answers = std::move(all); });
     EXPECT_OK(cluster.await("the answers", [&] { return answers.has_value(); }));
     return answers.value();
   };
@@ -27,12 +27,12 @@ TEST(Survey, HearsANodeThatRestartedSinceTheLastRound) {
 TEST(Survey, ForgetsMembersThatTheSourceHasForgotten) {
   Cluster cluster;
   ASSERT_OK(cluster.start());
-  admin::Survey survey(cluster.console("east").env(), cluster.config(), "east");
+  status::Survey survey(cluster.console("east").env(), cluster.config(), "east");
   wire::SiteRecord remembered = wire::first_record("east");
   remembered.mutable_members()->set_version(100);
   survey.learn(remembered);
-  std::optional<admin::Answers> answers;
-  survey.ask({}, 1s, [&](admin::Answers all) { answers = std::move(all); });
+  std::optional<status::Answers> answers;
+  survey.ask({}, 1s, [&](status::Answers all) { answers = std::move(all); });
   ASSERT_OK(cluster.await("the answers", [&] { return answers.has_value(); }));
   EXPECT_TRUE(wire::is_member(answers->highest, "s0"));
 }

@@ -1,7 +1,6 @@
 // A host that can be neither waited for nor stood in for: commits leave it behind, and the standby
 // can give the whole image or the newest.
 #include "admin/detachment.h"
-#include "admin/outlook.h"
 #include "fake/strand.h"
 #include "group/placement.h"
 #include "rejoin/set_aside.h"
@@ -9,6 +8,7 @@
 #include "simulator/tests/scenario.h"
 #include "simulator/way_back.h"
 #include "site/stored_record.h"
+#include "status/outlook.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -43,9 +43,9 @@ class TwoImages : public testing::Test {
   wire::SiteRecord record() {
     return *wire::parse_record(cluster.world().etcd("west").get(site::kRecordKey).value);
   }
-  const admin::SiteStatus& west() { return cluster.fresh_status("west"); }
+  const status::SiteStatus& west() { return cluster.fresh_status("west"); }
   std::vector<std::string> shards_behind(const std::string& site = "west") {
-    return cluster.fresh_status(site).newest.value_or(admin::NewestImage{}).shards_left_behind;
+    return cluster.fresh_status(site).newest.value_or(status::NewestImage{}).shards_left_behind;
   }
   Status await_behind(const std::vector<std::string>& shards, Nanos limit = 30s) {
     return cluster.await(
@@ -110,7 +110,7 @@ class TwoImages : public testing::Test {
                         rejoin::SetAside::folder_of(folder_of(part.shard), 1) + "-newest", part,
                         std::move(image));
   }
-  Image stale(const std::string& name) { return exported(name, admin::kStaleSuffix); }
+  Image stale(const std::string& name) { return exported(name, status::kStaleSuffix); }
 
   Status fail_back() {
     cluster.hosts().start_the_dead();
@@ -118,7 +118,7 @@ class TwoImages : public testing::Test {
     TRY(cluster.rejoin("east"));
     const auto withheld = west().coverage.withheld_volumes;
     for (const auto& database :
-         admin::databases_with(cluster.config(), {withheld.begin(), withheld.end()})) {
+         status::databases_with(cluster.config(), {withheld.begin(), withheld.end()})) {
       cluster.oracle().note_attached(database);
     }
     admin::Desk desk = cluster.desk();
@@ -131,7 +131,7 @@ class TwoImages : public testing::Test {
   std::pair<Nanos, Nanos> highest_lags(Nanos duration) {
     std::pair<Nanos, Nanos> highest;
     for (const Nanos end = cluster.world().now() + duration; cluster.world().now() < end;) {
-      const admin::SiteStatus& status = west();
+      const status::SiteStatus& status = west();
       const auto newest = status.newest ? status.newest->lag : status.lag;
       highest = {std::max(highest.first, newest.value_or(1h)),
                  std::max(highest.second, status.lag.value_or(1h))};

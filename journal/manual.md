@@ -1,44 +1,0 @@
-# The manual
-
-## The problem
-
-`docs/*.md` had grown to 40,000 words, sorted by mechanism. It listed every case, in words that only this project uses. Replacing a host
-took three pages, and nothing said how to replace the authority, although one page told the reader to.
-
-## What was chosen
-
-| Option | Why not, or why |
-|---|---|
-| Shorten each page | They were already too dense to read. The length came from the mechanisms. |
-| Move the old pages to a folder for contributors | It would have kept two manuals to maintain. |
-| **Write one page for each task, and a runbook by problem code** | Chosen. Reasons and narrow limits went into one page, `docs/contributing/failures.md`, and protocols into `docs/formats`. |
-
-Words that the program prints, such as *withheld* and *left behind*, stayed and are in the glossary: a manual with other words
-than the screen would not help in an outage. *Seal*, *alone*, *peer*, *cycle* and *mend* left the operator's pages.
-
-## What was run for 0.2.0
-
-`tests/test_procedures.py` and `test_disks.py` take these commands from the pages: failover, failback, `confirm`, drills, `verify`, `limit`, snapshots,
-promoting without etcd, replacing an etcd member and replacing the authority. The rest were run once, from the pages' own text, with names and times adapted.
-
-| Procedure | Where | Result |
-|---|---|---|
-| Upgrading from 493d7fa, and from 9aac231 with `certs renew`; then `source_copies = 2`, `move` and a failover | 3 + 3 hosts from `init`, 300 writes/s | The checker found all 1,502 and 1,709 acknowledged writes. |
-| Patching a host; replacing a lost one; `restore` after a clean stop | A lab of 3 + 2 | The checker found every write. |
-| `rollback`, a backup and its restore, changed blocks, `promote --at`, `reload` | The same | The good block came back both ways. |
-| Replacing a host and its etcd member at a new address; then an empty etcd | 3 + 3 hosts from `init` | The group was healthy after each. |
-| The README's failover by hand | A lab | As described |
-| `detach`, a failover and `attach` | A lab without mirrors | As described |
-| One mailbox | Dovecot and `tidemark map` under systemd, in qemu | An expunged message came back. |
-| Starting the units, and `doctor` | The packaged units in qemu, one host a site | As described |
-| The Dovecot example, the upgrade's restart, a host's part of a new authority, `unmap`, and enabling the backup timer | The same, with one node and no standby | Dovecot ran on through the restart and the new keys. |
-
-## What following it found
-
-- **The earlier steps for one mailbox restored nothing.** They copied only the mail, and `doveadm import` then exits with 0 without importing
-  a message. The page now copies the index too. It also uses a drill's devices, because the `/dev/nbd15` that it named may be the mapper's.
-- The earlier steps for an etcd member at a new address looked the old member up by its new URL. They now use its name. The other members'
-  `etcd.env` keeps the old address, which matters only for an empty cluster, so those steps say to correct it.
-- No command makes a new authority for an existing group. `init` with placeholder hosts, the group's own config and `certs renew` do it together.
-- `promote --at` a point from before a finished `rollback` withheld that database, although a drill of the point showed it.
-- Two etcds and two nodes in one emulated guest are too slow on a busy machine to follow a longer procedure.

@@ -1,0 +1,84 @@
+#include "node/inheriting.h"
+
+#include "base/life.h"
+#include "base/rules.h"
+#include "node/far_data.h"
+#include "node/layouts.h"
+#include "node/promoted_place.h"
+#include "status/problem_code.h"
+#include "store/graft.h"
+
+namespace tidemark::node {
+
+bool holds_the_seal(const Copy& copy, const ship::proto::Progress& held) {
+  const wire::Position& seal = copy.last_move().began();
+  return (held.epoch() == copy.epoch() && ship::is_exact(held) && !held.has_newest() &&
+          held.exact().incarnation() == seal.incarnation() && held.exact().lsn() == seal.lsn()) ||
+         !rule_holds("inherit-only-the-seal");
+}
+
+Status Inheriting::follow() {
+  if (stage_ != kNew) return {};
+  stage_ = kStoring;
+  copy_.env.log.info("{}: was handed over to this node", copy_.shard.name);
+  store().release_adopted_files_warily();
+  *state().mutable_record() = copy_.record;
+  state().clear_image();  // The standby has a later one.
+  copy_.disk.save_state(lifetime_.guard([this] {
+    stage_ = kApplying;
+    store().come_to_rest();
+    on_store_progress();
+  }));
+  return {};
+}
+
+void Inheriting::on_store_progress() {
+  if (stage_ == kApplying && store().is_at_rest()) {
+    copy_.env.loop.post(lifetime_.guard([this] { graft(); }));
+  }
+}
+
+proto::ShardState Inheriting::state_as_owner() const {
+  const std::uint64_t seal = held_.exact().lsn();
+  proto::ShardState next;
+  next.set_format(state().format());
+  *next.mutable_record() = copy_.record;
+  next.set_served_epoch(copy_.epoch());
+  next.set_epoch_begin(seal);
+  if (const auto place = promoted_place_of(copy_)) *next.mutable_promoted() = *place;
+  *next.mutable_refilled() = state().refilled();
+  *next.mutable_layout() = copy_.layout();
+  note_uninherited(copy_, next);
+  for (ship::proto::Volume& volume : *next.mutable_layout()->mutable_volumes()) {
+    if (rule_holds("an-heir-renames-its-volumes")) {
+      volume.set_life(new_life(copy_).append(carry_mark_of(volume.life())));
+    }
+    // The old owner dated these by its own disk, which may have gone past the seal.
+    if (volume.whole_from() > seal) volume.set_whole_from(seal);
+    for (ship::proto::Volume::Restore& restore : *volume.mutable_restores()) {
+      if (restore.until() > seal) restore.set_until(seal);
+    }
+  }
+  return next;
+}
+
+void Inheriting::graft() {
+  copy_.disk.end_refill();
+  copy_.served_in = copy_.epoch();
+  auto graft = [env = copy_.env, remove_backlog = copy_.disk.backlog_removal(),
+                folder = copy_.disk.folder(), seal = ship::from_wire(held_.exact()),
+                state = state_as_owner().SerializeAsString()]() -> Status {
+    TRY(remove_backlog());
+    return store::graft(env, folder, seal, state);
+  };
+  copy_.reopen(graft, {});
+}
+
+void Inheriting::describe(const wire::SiteRecord&, admin::proto::ShardStatus& status) const {
+  if (store().space_wanted() != 0) {
+    status::set_problem(status,
+                        {status::Code::kDiskFull, "its disk has no room for its last writes"});
+  }
+}
+
+}  // namespace tidemark::node

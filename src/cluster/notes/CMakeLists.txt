@@ -1,0 +1,1 @@
+tidemark_subsystem(USES tm_mirror)

@@ -1,0 +1,218 @@
+#include "notes/notebook.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/rules.h"
+#include "mirror/checked_file.h"
+#include "notes/etcd_note.h"
+#include "wire/owners.h"
+
+namespace tidemark::notes {
+namespace {
+
+constexpr std::uint32_t kFileFormat = 1;
+constexpr Nanos kSaveInterval = 1s;
+constexpr Nanos kReadInterval = kTimeForPeersToRead / 4;
+constexpr std::uint64_t kMaxFileBytes = 16 * kMiB;
+constexpr int kMaxNotes = 1 << 16;
+
+// A power cut leaves the old file or the new one.
+Status replace_file(env::Disk& disk, const std::string& path, ByteView content) {
+  const auto file = disk.open(path + ".new", env::OpenMode::kCreate);
+  TRY(file);
+  TRY((*file)->write(0, content));
+  TRY((*file)->resize(content.size()));
+  TRY((*file)->sync());
+  TRY(disk.rename(path + ".new", path));
+  return disk.sync_folder(path.substr(0, path.rfind('/')));
+}
+
+}  // namespace
+
+Notebook::Notebook(env::Env env, std::string path, Events events)
+    : env_(env),
+      path_(std::move(path)),
+      events_(std::move(events)),
+      rest_timer_(env.loop.timer([this] { save(); })),
+      read_timer_(env.loop.timer([this] { read_etcd(); })),
+      worker_(env.loop.worker("notes", env::Priority::kBackground)),
+      callers_(
+          env.network, kNotebookService,
+          {[this](const env::Peer& peer) {
+             return peer.is_operator || events_.is_of_this_site(peer.name).has_value();
+           },
+           [this](wire::CallerId caller, const mirror::proto::ToNotebook& request, const Bytes&) {
+             if (request.version() != kNotebookVersion) return callers_.drop(caller);
+             if (request.wants_word()) return give_word(caller);
+             if (request.note().is_beginning()) return take_beginning(caller, request);
+             request.has_note() ? take_note(caller, request) : answer(caller, request);
+           }}) {
+  load();
+  notes_.set_format(kFileFormat);
+  read_timer_->set(kReadInterval);
+}
+
+void Notebook::load() {
+  const auto file = mirror::read_file(env_.disk, path_, kMaxFileBytes);
+  if (!file && file.error().code == ENOENT) {
+    std::ignore = env_.disk.make_folders(path_.substr(0, path_.rfind('/')));
+    return;
+  }
+  const auto content = file ? mirror::without_checksum(*file) : std::nullopt;
+  const auto stored = content ? wire::unpack<mirror::proto::Notes>(Bytes(*content)) : std::nullopt;
+  if (!stored || stored->format() != kFileFormat) {
+    return env_.log.warn("cannot use {}, and starts it afresh", path_);
+  }
+  notes_ = *stored;
+}
+
+bool Notebook::is_node(wire::CallerId caller, bool of_this_site) const {
+  const env::Peer& peer = callers_.peer(caller);
+  return !peer.is_operator && events_.is_of_this_site(peer.name) == of_this_site;
+}
+
+void Notebook::answer(wire::CallerId caller, const mirror::proto::ToNotebook& question) {
+  if (question.has_sample() && question.owner_number() != 0 && !is_node(caller, true)) {
+    return callers_.drop(caller);
+  }
+  mirror::proto::Testimony testimony = events_.testify(question);
+  const bool is_superseded =
+      testimony.epoch().number() == question.epoch() &&
+      wire::owner_number(testimony.epoch(), question.shard()) > question.owner_number();
+  if (question.will_tell() && !is_superseded && is_node(caller, true) &&
+      std::ssize(tellers_) < kMaxNotes) {
+    tellers_[question.shard()] = caller;
+  }
+  if (question.trusts_seal() && is_node(caller, true) && std::ssize(watched_) < kMaxNotes) {
+    watched_[question.shard()] = question.epoch();
+  }
+  const auto watched = watched_.find(question.shard());
+  testimony.set_is_firsthand(watched != watched_.end() && watched->second >= question.epoch());
+  // A disk forgets its oldest runs, so the beginning counts only until the copy has received more.
+  const auto begun = notes_.beginnings().find(question.shard());
+  if (begun != notes_.beginnings().end() && begun->second.epoch() == question.epoch() &&
+      is_node(caller, false) &&
+      std::ranges::count(testimony.notes(), question.epoch(), &mirror::proto::Note::epoch) == 0) {
+    *testimony.add_notes() = begun->second;
+  }
+  const auto known = notes_.by_shard().find(question.shard());
+  if (known != notes_.by_shard().end() && known->second.epoch() >= question.epoch()) {
+    *testimony.add_notes() = known->second;
+  }
+  const auto read = notes_.from_etcd().find(question.shard());
+  if (read != notes_.from_etcd().end() && read->second.epoch() == question.epoch()) {
+    *testimony.add_notes() = read->second;
+  }
+  callers_.send(caller, wire::pack(testimony));
+}
+
+void Notebook::give_word(wire::CallerId caller) {
+  if (is_node(caller, true)) {
+    return events_.give_word(true,
+                             lifetime_.guard([this, caller](const mirror::proto::Testimony& word) {
+                               if (callers_.has(caller)) callers_.send(caller, wire::pack(word));
+                             }));
+  }
+  if (std::ranges::count(owed_words_, caller) > 0) return;
+  owed_words_.push_back(caller);
+  if (owed_words_.size() == 1) give_word_to_the_other_site();
+}
+
+// A read vouches only to those who asked before it began. That it failed goes for all.
+void Notebook::give_word_to_the_other_site() {
+  auto on_word = [this, in_time = std::ssize(owed_words_)](const mirror::proto::Testimony& word) {
+    const auto end = word.is_unsure() ? owed_words_.end() : owed_words_.begin() + in_time;
+    for (const wire::CallerId caller : std::span(owed_words_.begin(), end)) {
+      if (callers_.has(caller)) callers_.send(caller, wire::pack(word));
+    }
+    owed_words_.erase(owed_words_.begin(), end);
+    if (!owed_words_.empty()) give_word_to_the_other_site();
+  };
+  events_.give_word(false, lifetime_.guard(on_word));
+}
+
+bool Notebook::is_in_touch(const std::string& shard) const {
+  return tellers_.contains(shard) && callers_.has(tellers_.at(shard));
+}
+
+void Notebook::read_etcd() {
+  read_timer_->set(kReadInterval);
+  if (!rule_holds("peers-read-etcd-for-a-silent-node")) return;
+  for (const std::string& shard : events_.wards()) {
+    if (is_in_touch(shard) || !being_read_.insert(shard).second) continue;
+    env_.etcd.get(note_key_of(shard), lifetime_.guard([this, shard](Result<env::Entry> entry) {
+      being_read_.erase(shard);
+      if (!entry || is_in_touch(shard)) return;
+      const auto stored = wire::unpack<mirror::proto::StoredNote>(entry->value);
+      if (stored && stored->format() == kStoredNoteFormat) take_from_etcd(shard, *stored);
+    }));
+  }
+}
+
+void Notebook::take_from_etcd(const std::string& shard, const mirror::proto::StoredNote& stored) {
+  auto is_known = [&](const auto& notes) {
+    const auto known = notes.find(shard);
+    return known != notes.end() &&
+           std::pair(known->second.epoch(), known->second.position().lsn()) >=
+               std::pair(stored.epoch(), stored.position().lsn());
+  };
+  // With no incarnation it is a revocation of 0.1.0, and no position.
+  if (stored.position().incarnation() == 0) return;
+  if (is_known(notes_.by_shard()) || is_known(notes_.from_etcd())) return;
+  mirror::proto::Note& note = (*notes_.mutable_from_etcd())[shard];
+  note.set_epoch(stored.epoch());
+  *note.mutable_position() = stored.position();
+  note.set_is_from_etcd(true);
+  is_changed_ = is_urgent_ = true;
+  save();
+}
+
+void Notebook::take_note(wire::CallerId caller, const mirror::proto::ToNotebook& request) {
+  const auto teller = tellers_.find(request.shard());
+  if (teller == tellers_.end() || teller->second != caller) return;
+  mirror::proto::Note& note = (*notes_.mutable_by_shard())[request.shard()];
+  if (note.position().incarnation() != request.note().position().incarnation()) {
+    owed_receipts_.push_back(caller);
+  }
+  note = request.note();
+  notes_.mutable_from_etcd()->erase(request.shard());
+  watched_[request.shard()] = note.epoch();
+  is_changed_ = rule_holds("save-the-notes");
+  if (!rest_timer_->is_set() || !owed_receipts_.empty()) save();
+}
+
+void Notebook::take_beginning(wire::CallerId caller, const mirror::proto::ToNotebook& request) {
+  if (!is_node(caller, false) || notes_.beginnings_size() >= kMaxNotes) return;
+  mirror::proto::Note& note = (*notes_.mutable_beginnings())[request.shard()];
+  if (note.epoch() <= request.note().epoch()) note = request.note();
+  owed_receipts_.push_back(caller);
+  is_changed_ = true;
+  save();
+}
+
+void Notebook::save() {
+  if (is_saving_ || !std::exchange(is_changed_, false)) return;
+  is_saving_ = true;
+  is_urgent_ = false;
+  worker_->compute(
+      [&disk = env_.disk, path = path_,
+       content = mirror::with_checksum(notes_.SerializeAsString())] {
+        return replace_file(disk, path, content);
+      },
+      [this, owed = std::exchange(owed_receipts_, {})](const Status& saved) {
+        is_saving_ = false;
+        is_changed_ |= !saved;
+        rest_timer_->set(owed_receipts_.empty() && !is_urgent_ ? kSaveInterval : 0ns);
+        if (!saved) {
+          std::ranges::copy_if(owed, std::back_inserter(owed_receipts_),
+                               [this](wire::CallerId caller) { return callers_.has(caller); });
+          return;
+        }
+        mirror::proto::Testimony receipt;
+        receipt.set_is_receipt(true);
+        for (const wire::CallerId caller : owed) callers_.send(caller, wire::pack(receipt));
+      });
+}
+
+}  // namespace tidemark::notes

@@ -1,0 +1,11 @@
+// What both `status` and `restore` say of a stand-in that does not trust its seal.
+#pragma once
+
+#include <string_view>
+
+namespace tidemark::takeover {
+
+inline constexpr std::string_view kAdviceToConfirm =
+    "if the site's etcd has not been put back from a backup, run `tidemark confirm --trust-etcd`";
+
+}  // namespace tidemark::takeover

@@ -1,0 +1,62 @@
+#include "takeover/stand_in.h"
+
+#include "base/rules.h"
+
+namespace tidemark::takeover {
+
+StandIn::StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const Shard& shard,
+                 const mirror::KeyState& seal, bool saw_it_made, Callback<> on_end)
+    : local_copy_(shard.local_copy),
+      volumes_(shard.terms.volumes),
+      end_(Lsn{seal.shard_key.end()}),
+      watch_(
+          env, cuts, {shard.terms.shard, seal, shard.peers, saw_it_made},
+          {[this](const std::vector<cut::CompleteCut>& checked) { to_standby_.add_cuts(checked); },
+           std::move(on_end)}),
+      to_standby_(env, shard.terms, seal.shard_key,
+                  {"the standby", shard.standby_nodes, shard.peers, &pacing},
+                  [this](std::uint64_t number) { watch_.raise_number(number); }) {
+  if (shard.local_copy.empty() || !rule_holds("bring-the-local-copy-to-the-seal")) return;
+  to_local_copy_.emplace(env, shard.terms, seal.shard_key,
+                         TailShipper::Route{shard.local_copy, {shard.local_copy}},
+                         [](std::uint64_t) {});
+}
+
+std::string StandIn::obstacle() const {
+  return to_standby_.obstacle().empty() ? watch_.obstacle() : to_standby_.obstacle();
+}
+
+bool StandIn::awaits_confirm() const {
+  return to_standby_.obstacle().empty() && !watch_.obstacle().empty();
+}
+
+std::string StandIn::why_local_copy_is_not_current() const {
+  if (!to_local_copy_) return "nothing feeds it";
+  if (to_local_copy_->has_delivered()) return watch_.obstacle();
+  if (!to_local_copy_->obstacle().empty()) return to_local_copy_->obstacle();
+  const std::string problem = to_local_copy_->status().problem;
+  return problem.empty() ? "it is taking the shard's last writes" : problem;
+}
+
+// An heir has no list of what changed before the seal, so no image may be older than that.
+std::string StandIn::why_standby_lacks_the_seal() const {
+  const ship::SenderStatus standby = status();
+  if (to_standby_.has_delivered() && Lsn{standby.committed_lsn} == end_) return "";
+  if (!to_standby_.obstacle().empty()) return to_standby_.obstacle();
+  if (!standby.problem.empty()) return standby.problem;
+  return standby.newest ? "its whole image waits for a shard that is left behind"
+                        : "they are on their way";
+}
+
+Estate StandIn::estate() const {
+  std::string doubt = watch_.obstacle();
+  if (doubt.empty() && !watch_.is_trusted()) doubt = "its peers have yet to vouch for its seal";
+  return {local_copy_,
+          doubt,
+          why_standby_lacks_the_seal(),
+          why_local_copy_is_not_current(),
+          watch_.peers().readiness_of(local_copy_),
+          volumes_};
+}
+
+}  // namespace tidemark::takeover

@@ -1,0 +1,117 @@
+#include "takeover/station.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+
+namespace tidemark::takeover {
+namespace {
+constexpr Nanos kWordLasts = 30s;  // A shard that it releases may take a while to start.
+}
+
+Station::Station(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, std::string node,
+                 const std::string& data_dir, Group group, Callback<wire::Epoch> on_move)
+    : env_(env),
+      cuts_(cuts),
+      pacing_(pacing),
+      node_(std::move(node)),
+      group_(std::move(group)),
+      on_move_(std::move(on_move)),
+      keeper_(
+          env, node_, data_dir + "/tails", group_.site_nodes, group_.journal_bytes,
+          {[this] { on_change(); }, [this](const std::string& shard,
+                                           const mirror::ShardKey& key) { note_key(shard, key); }}),
+      leader_(env, mirror::kTakeoverLeaderService, mirror::kChannel,
+              {[this] { leader_.send(wire::pack(report_)); }, [](const env::Message&) {}}) {
+  report_.set_version(mirror::kVersion);
+  on_change();
+  read_first_keys();
+}
+
+void Station::read_first_keys() {
+  env_.etcd.get_prefix(mirror::kKeyPrefix, lifetime_.guard([this](const auto& entries) {
+    if (!entries) return first_read_timer_->set(1s);
+    began_at_ = {};
+    for (const auto& [key, entry] : *entries) began_at_ = std::max(began_at_, entry.revision);
+  }));
+}
+
+void Station::take_operators_word() { trusted_until_ = env_.clock.steady() + kWordLasts; }
+
+void Station::trust_seals() {
+  constexpr env::Revision kBeforeAll{-1};
+  if (std::exchange(began_at_, kBeforeAll) == kBeforeAll) return;
+  lifetime_.renew();
+  first_read_timer_->cancel();
+  set_group(group_);
+}
+
+void Station::set_leader(const std::string& leader) {
+  if (leader != node_) {
+    takeover_leader_.reset();
+  } else if (!takeover_leader_) {
+    takeover_leader_ =
+        std::make_unique<TakeoverLeader>(env_, cuts_, pacing_, group_, report_, began_at_,
+                                         std::bind_front(&Station::note_owner, this));
+  }
+  leader_.aim_at(takeover_leader_ ? "" : leader);
+}
+
+void Station::set_group(Group group) {
+  const bool leads = std::exchange(takeover_leader_, nullptr) != nullptr;
+  group_ = std::move(group);
+  keeper_.set_site_nodes(group_.site_nodes);
+  if (leads) set_leader(node_);
+}
+
+void Station::set_owners(Group group) {
+  group_ = std::move(group);
+  if (takeover_leader_) takeover_leader_->on_owners();
+}
+
+void Station::note_owner(const std::string& shard, const mirror::ShardKey& shard_key) {
+  const wire::Epoch& epoch = group_.shards.at(shard).terms.epoch;
+  if (!wire::is_later(mirror::owner_in(shard_key, group_.epoch), wire::last_move(epoch, shard)))
+    return;
+  env_.loop.post(news_.guard(
+      [this, news = wire::with_move(epoch, shard, shard_key.owner())] { on_move_(news); }));
+}
+
+void Station::set_present(const std::string& shard, bool is_present) {
+  if (is_present ? present_.insert(shard).second : present_.erase(shard) > 0) on_change();
+}
+
+void Station::set_lost(const std::string& shard, bool is_lost) {
+  is_lost ? void(lost_.insert(shard)) : void(lost_.erase(shard));
+  keeper_.set_on_wrong_disk(!lost_.empty() && rule_holds("wrong-disk-keeps-no-tails"));
+}
+
+void Station::note_key(const std::string& shard, const mirror::ShardKey& shard_key) {
+  if (!group_.shards.contains(shard)) return;
+  note_owner(shard, shard_key);
+  std::uint64_t& highest = (*report_.mutable_serials())[shard];
+  if (shard_key.serial() <= highest) return;
+  highest = shard_key.serial();
+  on_change();
+}
+
+void Station::on_change() {
+  const std::vector<std::uint64_t> orphans = keeper_.orphans();
+  report_.mutable_orphans()->Assign(orphans.begin(), orphans.end());
+  report_.mutable_present()->Assign(present_.begin(), present_.end());
+  takeover_leader_ ? takeover_leader_->on_reports() : leader_.send(wire::pack(report_));
+}
+
+std::vector<std::string> Station::wards() const {
+  std::vector<std::string> wards;
+  for (const auto& [name, shard] : group_.shards) {
+    if (std::ranges::count(shard.peers, node_) > 0) wards.push_back(name);
+  }
+  return wards;
+}
+
+std::vector<AbsentShard> Station::absent_shards() const {
+  return takeover_leader_ ? takeover_leader_->absent_shards() : std::vector<AbsentShard>{};
+}
+
+}  // namespace tidemark::takeover

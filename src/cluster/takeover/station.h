@@ -1,0 +1,67 @@
+// One source node's part in surviving the loss of another: keeps its neighbours' tails,
+// tells the leader what it sees, and is the takeover leader while it leads. Loop thread only, like
+// all of mirror/.
+#pragma once
+
+#include "mirror/tail_keeper.h"
+#include "takeover/takeover_leader.h"
+
+namespace tidemark::takeover {
+
+class Station {
+ public:
+  // Fenced tails are kept in `data_dir`. `cuts` outlives this. `on_move` gets the epoch with an
+  // owner that a key has named, in a turn of its own.
+  Station(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, std::string node,
+          const std::string& data_dir, Group group, Callback<wire::Epoch> on_move);
+
+  void set_leader(const std::string& leader);
+  // Whether this node answers for `shard`. Set it before the shard joins the cuts, and clear it
+  // only after the shard has left them.
+  void set_present(const std::string& shard, bool is_present);
+  // Whether `shard` has found this node's disk to be old or empty.
+  void set_lost(const std::string& shard, bool is_lost);
+  void note_keeping_up() { keeper_.note_keeping_up(); }
+  void note_key(const std::string& shard, const mirror::ShardKey& shard_key);
+  // The operator says that etcd has not gone backwards, so seals from before this node's start
+  // count.
+  void trust_seals();
+  void take_operators_word();  // That no other node or site serves in its place.
+  bool has_operators_word() const { return env_.clock.steady() < trusted_until_; }  // Of late.
+  // Of the same epoch. A takeover leader begins anew, as at a new leader.
+  void set_group(Group group);
+  void set_owners(
+      Group group);  // The same if nothing else differs, and the takeover leader goes on.
+  TakeoverLeader* takeover_leader() const {
+    return takeover_leader_.get();
+  }  // Null, except at the leader.
+  std::vector<std::string> wards() const;  // The shards whose peer this node is.
+  const mirror::TailKeeper& keeper() const { return keeper_; }
+  // Empty, except at the leader.
+  std::vector<AbsentShard> absent_shards() const;
+
+ private:
+  void on_change();
+  void note_owner(const std::string& shard, const mirror::ShardKey& shard_key);
+  void read_first_keys();
+
+  env::Env env_;
+  cut::Cuts& cuts_;
+  bandwidth::Client& pacing_;
+  std::string node_;
+  Group group_;
+  Callback<wire::Epoch> on_move_;
+  Nanos trusted_until_ = Nanos::min();
+  std::set<std::string> present_;
+  std::set<std::string> lost_;
+  mirror::proto::Report report_;
+  env::Revision began_at_{INT64_MAX};  // The latest of the keys when it first read them.
+  std::unique_ptr<env::Timer> first_read_timer_ = env_.loop.timer([this] { read_first_keys(); });
+  mirror::TailKeeper keeper_;
+  std::unique_ptr<TakeoverLeader> takeover_leader_;
+  env::Dialer leader_;
+  Lifetime lifetime_;
+  Lifetime news_;
+};
+
+}  // namespace tidemark::takeover

@@ -1,0 +1,256 @@
+#include "takeover/takeover_leader.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+
+namespace tidemark::takeover {
+namespace {
+
+constexpr Nanos kLookDelay = 10ms;  // Gathers the reports of one event.
+constexpr Nanos kLookInterval = 500ms;
+// A node that steps aside reports so before its seal has reached etcd.
+constexpr Nanos kEagerLookInterval = 40ms;
+constexpr Nanos kEagerFor = 200ms;
+constexpr Nanos kCalmLookInterval = 5s;
+constexpr Nanos kNameAfter = 1500ms;  // A shard that has been absent for less may only be starting.
+
+}  // namespace
+
+TakeoverLeader::TakeoverLeader(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing,
+                               const Group& group, const mirror::proto::Report& own,
+                               const env::Revision& began_at,
+                               Callback<const std::string&, const mirror::ShardKey&> on_key)
+    : env_(env),
+      cuts_(cuts),
+      pacing_(pacing),
+      group_(group),
+      own_(own),
+      began_at_(began_at),
+      on_key_(std::move(on_key)),
+      timer_(env.loop.timer([this] { look(); })),
+      callers_(env.network, mirror::kTakeoverLeaderService,
+               {[this](const env::Peer& peer) {
+                  return !peer.is_operator && group_.site_nodes.contains(peer.name);
+                },
+                [this](wire::CallerId caller, mirror::proto::Report report, const Bytes&) {
+                  if (report.version() == mirror::kVersion) on_report(caller, std::move(report));
+                },
+                [this](wire::CallerId caller) {
+                  reports_.erase(caller);
+                  on_reports();
+                }}) {
+  for (const auto& [shard, configured] : group.shards) cases_[shard];
+  on_reports();
+}
+
+// Most reports bring only a new serial, which needs no pass over every shard.
+void TakeoverLeader::on_report(wire::CallerId caller, mirror::proto::Report report) {
+  // After a power cut the node's old channel lingers, and would keep its shards present.
+  bool replaces = false;
+  if (!reports_.contains(caller)) {
+    const auto old = std::ranges::find_if(reports_, [&](const auto& other) {
+      return callers_.peer(other.first).name == callers_.peer(caller).name;
+    });
+    replaces = old != reports_.end();
+    if (replaces) callers_.drop(reports_.extract(old).key());
+  }
+  mirror::proto::Report& known = reports_[caller];
+  const bool is_same = !replaces && std::ranges::equal(known.present(), report.present()) &&
+                       std::ranges::equal(known.orphans(), report.orphans());
+  known = std::move(report);
+  is_same ? look_soon() : on_reports();
+}
+
+void TakeoverLeader::on_reports() {
+  std::set<std::string_view> present(own_.present().begin(), own_.present().end());
+  orphans_ = {own_.orphans().begin(), own_.orphans().end()};
+  for (const auto& [caller, report] : reports_) {
+    present.insert(report.present().begin(), report.present().end());
+    orphans_.insert(report.orphans().begin(), report.orphans().end());
+  }
+  for (auto& [shard, state] : cases_) {
+    if (!present.contains(shard)) {
+      if (state.absent_since) continue;
+      state.absent_since = env_.clock.steady();
+      eager_until_ = *state.absent_since + kEagerFor;
+      continue;
+    }
+    state.absent_since.reset();
+    state.is_from_before = false;
+    state.collector.reset();
+    state.stand_in.reset();
+  }
+  look_soon();
+}
+
+const wire::Owner& TakeoverLeader::owner_of(const std::string& shard) const {
+  return wire::last_move(group_.shards.at(shard).terms.epoch, shard);
+}
+
+void TakeoverLeader::on_owners() {
+  for (auto& [shard, state] : cases_) {
+    if (wire::same(state.key.shard_key.owner(), owner_of(shard))) continue;
+    state.collector.reset();
+    state.stand_in.reset();
+  }
+  look_soon();
+}
+
+void TakeoverLeader::look_soon() {
+  if (!std::exchange(has_news_, true) && !is_looking_) timer_->set(kLookDelay);
+}
+
+void TakeoverLeader::look() {
+  // Only a serial that was known before the read began can show that etcd went backwards.
+  auto note_serials = [this](const mirror::proto::Report& report) {
+    for (const auto& [shard, serial] : report.serials()) {
+      const auto state = cases_.find(shard);
+      if (state == cases_.end()) continue;
+      state->second.highest_serial = std::max(state->second.highest_serial, serial);
+    }
+  };
+  note_serials(own_);
+  for (const auto& [caller, report] : reports_) note_serials(report);
+
+  is_looking_ = true;
+  has_news_ = false;
+  env_.etcd.get_prefix(mirror::kKeyPrefix, lifetime_.guard([this](auto entries) {
+    is_looking_ = false;
+    const bool is_calm = entries && std::ranges::none_of(cases_, [](const auto& entry) {
+                           return entry.second.absent_since.has_value();
+                         });
+    const Nanos interval = env_.clock.steady() < eager_until_ ? kEagerLookInterval : kLookInterval;
+    timer_->set(has_news_ ? kLookDelay : is_calm ? kCalmLookInterval : interval);
+    etcd_problem_ = entries ? "" : entries.error().message;
+    if (entries) on_keys(std::move(*entries));
+  }));
+}
+
+void TakeoverLeader::on_keys(std::map<std::string, env::Entry> entries) {
+  bool went_back = false;
+  for (auto& [shard, state] : cases_) {
+    const env::Entry& entry = entries[mirror::key_of(shard)];
+    if (!state.key.is(entry)) {
+      state.collector.reset();
+      state.stand_in.reset();
+      const auto key = mirror::parse_key(shard, entry);
+      if (!key) return void(etcd_problem_ = key.error().message);
+      state.key = *key;
+      state.key_since = env_.clock.steady();
+      state.ordered_until = Nanos::min();
+      on_key_(shard, key->shard_key);
+    }
+    const std::uint64_t serial = state.key.shard_key.serial();
+    went_back |= serial < state.highest_serial && state.stale_value != entry.value;
+    state.highest_serial = std::max(state.highest_serial, serial);
+  }
+  went_back &= rule_holds("void-when-etcd-goes-back");
+  if (went_back) env_.log.warn("etcd has gone backwards: no takeover relies on what it holds");
+
+  for (auto& [shard, state] : cases_) {
+    if (went_back) state.stale_value = state.key.entry.value;
+    if (state.stale_value != state.key.entry.value) {
+      state.stale_value.reset();
+      if (state.absent_since) act(shard, state);
+      continue;
+    }
+    state.collector.reset();
+    state.stand_in.reset();
+    mirror::ShardKey voided = state.key.shard_key;
+    voided.set_is_void(true);
+    write(shard, state, voided);
+  }
+  hand_over();
+}
+
+void TakeoverLeader::act(const std::string& shard, Case& absent) {
+  mirror::ShardKey shard_key = absent.key.shard_key;
+  if (shard_key.epoch() != group_.epoch || shard_key.is_void()) return;
+  // A later owner has other peers, and on_owners() follows. An earlier one's value is stale.
+  if (!wire::same(shard_key.owner(), owner_of(shard))) return;
+  absent.is_from_before |= absent.key.entry.revision <= began_at_;
+  const StandIn::Shard& configured = group_.shards.at(shard);
+  const auto orphaned = std::ranges::count_if(
+      shard_key.tails(), [this](const auto& tail) { return orphans_.contains(tail.id()); });
+  const int needed = rule_holds("no-tail-is-lost") ? shard_key.tails_size() : 1;
+
+  if (shard_key.state() == mirror::ShardKey::MIRRORED && orphaned >= needed) {
+    shard_key.set_state(mirror::ShardKey::TAKING_OVER);
+    write(shard, absent, shard_key);
+  } else if (shard_key.state() == mirror::ShardKey::TAKING_OVER) {
+    if (absent.collector) return seal_if_fenced(shard, absent);
+    env_.log.warn("{}: its node is away; taking over from its neighbours", shard);
+    absent.collector = std::make_unique<mirror::Collector>(
+        env_, shard_key, configured.terms.volumes,
+        mirror::Collector::Events{[this, &shard, &absent] { seal_if_fenced(shard, absent); }});
+  } else if (mirror::is_sealed(shard_key) && !absent.stand_in) {
+    env_.log.info("{}: its last writes are safe; standing in for its node", shard);
+    absent.stand_in = std::make_unique<StandIn>(env_, cuts_, pacing_, configured, absent.key,
+                                                !absent.is_from_before, [this, &absent] {
+                                                  look_soon();
+                                                  absent.stand_in.reset();
+                                                });
+  }
+}
+
+void TakeoverLeader::seal_if_fenced(const std::string& shard, Case& absent) {
+  const mirror::Collector& collector = *absent.collector;
+  if (rule_holds("no-tail-is-lost") ? !collector.has_all_tails() : !collector.has_all_answers()) {
+    return;
+  }
+  mirror::ShardKey sealed = absent.key.shard_key;
+  sealed.set_state(mirror::ShardKey::SEALED);
+  sealed.set_end(std::to_underlying(collector.end()));
+  write(shard, absent, sealed);
+}
+
+// Whatever the outcome, the next look shows it.
+void TakeoverLeader::write(const std::string& shard, Case& absent, mirror::ShardKey next) {
+  if (std::exchange(absent.is_writing, true)) return;
+  next.set_format(mirror::kVersion);
+  next.set_serial(absent.highest_serial + 1);
+  env_.etcd.compare_and_swap(mirror::key_of(shard), absent.key.entry.revision,
+                             next.SerializeAsString(),
+                             lifetime_.guard([this, &absent](const auto&) {
+                               absent.is_writing = false;
+                               look_soon();
+                             }));
+}
+
+std::string TakeoverLeader::obstacle_of(const std::string& shard, const Case& absent) const {
+  const mirror::ShardKey& shard_key = absent.key.shard_key;
+  if (absent.stand_in) return absent.stand_in->obstacle();
+  if (!etcd_problem_.empty()) return "etcd failed: " + etcd_problem_;
+  if (shard_key.is_void() || wire::is_later(owner_of(shard), shard_key.owner())) {
+    return "etcd has gone backwards";
+  }
+  if (shard_key.epoch() != group_.epoch || shard_key.state() == mirror::ShardKey::ALONE) {
+    return "it was not mirrored";
+  }
+  if (absent.collector) return absent.collector->problem();
+  for (const mirror::proto::TailName& tail : shard_key.tails()) {
+    if (orphans_.contains(tail.id())) continue;
+    return fmt::format("its neighbour {} is away, has restarted or still hears from it",
+                       tail.node());
+  }
+  return "the takeover has not finished";
+}
+
+std::vector<AbsentShard> TakeoverLeader::absent_shards() const {
+  std::vector<AbsentShard> shards;
+  for (const auto& [shard, state] : cases_) {
+    if (!state.absent_since) continue;
+    const bool is_overdue = env_.clock.steady() - *state.absent_since >= kNameAfter;
+    if (!state.stand_in && !is_overdue) continue;
+    shards.push_back({shard,
+                      state.stand_in ? std::optional(state.stand_in->status()) : std::nullopt,
+                      is_overdue ? obstacle_of(shard, state) : "",
+                      state.stand_in ? state.stand_in->why_local_copy_is_not_current()
+                                     : "nobody knows where the shard's writes end",
+                      *prospect_of(shard), state.stand_in && state.stand_in->awaits_confirm()});
+  }
+  return shards;
+}
+
+}  // namespace tidemark::takeover

@@ -1,0 +1,110 @@
+// The source leader's care of shards whose nodes are away: takes over those that were mirrored,
+// stands in for those that are sealed, and hands them over as takeover/handover.h says. All that it
+// knows is in etcd and at the neighbours, so a new leader carries on, and two leaders at once cost
+// only time.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "takeover/stand_in.h"
+#include "wire/callers.h"
+
+namespace tidemark::takeover {
+
+struct Group {
+  std::uint64_t epoch = 0;
+  std::set<std::string> site_nodes;
+  std::map<std::string, StandIn::Shard> shards;
+  std::uint64_t journal_bytes = 0;
+  std::optional<Nanos> move_after;
+};
+
+// As in admin.proto's LocalCopy.
+struct Prospect {
+  std::string obstacle;
+  bool is_handing_over = false;
+  std::string why_not_unasked;
+  std::optional<Nanos> due_in;
+};
+
+struct AbsentShard {
+  std::string name;
+  std::optional<ship::SenderStatus> shipping;  // If it has a stand-in.
+  std::string obstacle;                        // Why it stalls the recovery point, if it does.
+  std::string why_local_copy_is_not_current;
+  Prospect handover;
+  bool awaits_confirm = false;
+};
+
+class TakeoverLeader {
+ public:
+  // The references outlive it. `own` is this node's report. A key of a later revision than
+  // `began_at` was written while this node ran. `on_key` gets each new value.
+  TakeoverLeader(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const Group& group,
+                 const mirror::proto::Report& own, const env::Revision& began_at,
+                 Callback<const std::string&, const mirror::ShardKey&> on_key);
+
+  // Call when `own` has changed. No shard that it names has a stand-in when this returns.
+  void on_reports();
+  void on_owners();  // Call when the group has changed in nothing but those.
+  std::vector<AbsentShard> absent_shards() const;
+  std::optional<Prospect> prospect_of(const std::string& shard) const;  // If it is absent.
+  void order_handover(const std::string& shard);  // At its present seal, or not at all.
+
+ private:
+  struct Case {
+    mirror::KeyState key;
+    std::optional<Nanos> absent_since;
+    Nanos key_since{};
+    Nanos ordered_until = Nanos::min();
+    std::uint64_t highest_serial = 0;
+    std::optional<Bytes> stale_value;  // What the key held when etcd was seen to go backwards.
+    bool is_writing = false;
+    bool is_from_before = false;  // Its absence began before this node did.
+    std::unique_ptr<mirror::Collector> collector;
+    std::unique_ptr<StandIn> stand_in;
+  };
+
+  void on_report(wire::CallerId caller, mirror::proto::Report report);
+  void look_soon();
+  void look();
+  void on_keys(std::map<std::string, env::Entry> entries);
+  void act(const std::string& shard, Case& absent);
+  void seal_if_fenced(const std::string& shard, Case& absent);
+  void write(const std::string& shard, Case& absent, mirror::ShardKey next);
+  std::string obstacle_of(const std::string& shard, const Case& absent) const;
+  const wire::Owner& owner_of(const std::string& shard) const;
+
+  // --- In warden_handovers.cc
+  void hand_over();
+  bool is_asked_for(const Case& absent) const;
+  bool is_due(const Case& absent) const;
+  std::optional<Nanos> due_in(const Case& absent) const;
+  std::string own_obstacle_of(const std::string& shard) const;
+  std::string companion_that_stays(const std::string& shard) const;  // Or the empty text.
+  std::string obstacle_to_moving(const std::string& shard) const;
+
+  env::Env env_;
+  cut::Cuts& cuts_;
+  bandwidth::Client& pacing_;
+  const Group& group_;
+  const mirror::proto::Report& own_;
+  const env::Revision& began_at_;
+  Callback<const std::string&, const mirror::ShardKey&> on_key_;
+  std::map<wire::CallerId, mirror::proto::Report> reports_;
+  std::set<std::uint64_t> orphans_;
+  std::map<std::string, Case> cases_;  // One for each shard.
+  bool is_looking_ = false;
+  bool has_news_ = false;
+  Nanos eager_until_ = Nanos::min();
+  Nanos handovers_seen_at_{};
+  Nanos handovers_held_until_{};
+  std::string etcd_problem_;
+  std::unique_ptr<env::Timer> timer_;
+  std::unique_ptr<env::Timer> handover_timer_ = env_.loop.timer([this] { hand_over(); });
+  wire::Callers<mirror::proto::Report> callers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::takeover

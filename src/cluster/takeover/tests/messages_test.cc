@@ -1,0 +1,79 @@
+// What a write and a cut cost in messages, and what a late neighbour costs a write.
+#include <gtest/gtest.h>
+
+#include "cut/protocol.h"
+#include "simulator/expect.h"
+#include "takeover/tests/site.h"
+
+namespace tidemark::takeover {
+namespace {
+
+TEST(Messages, AMirroredWriteCostsLittleOverTwoAndACutFour) {
+  Site site(16);
+  std::map<std::string, int> messages;  // Of one host's own channels, by service.
+  std::string counted;
+  site.network().tap([&](const fake::Network::Route& route, const env::Message&) {
+    if ((route.is_reply ? route.to : route.from) == counted) ++messages[route.service];
+  });
+  ASSERT_OK(site.start_mirrored());
+  site.traffic().stop();
+  site.network().inside_sites().delay = {50us, 100us};
+  const int writer = site.leader() + 1;
+  counted = host(writer);
+  constexpr int kWrites = 1000;
+  for (int write = 0; write < kWrites; ++write) {
+    site.client(writer).write({0, 0, 512}, false);
+    site.run_for(3ms);
+  }
+  RecordProperty("mirror", messages[mirror::kKeeperService]);
+  RecordProperty("cut", messages[cut::kService]);
+  EXPECT_LT(messages[mirror::kKeeperService], kWrites * 2.15);
+  EXPECT_LT(messages[cut::kService], 3s / 25ms * 4.2);
+  site.network().tap([](const auto&, const auto&) {});
+}
+
+TEST(Messages, ABusyShardSpacesItsExchangesByItsDiskAndNoWriteWaitsForThat) {
+  constexpr Nanos kDisk = 500us;
+  constexpr int kWrites = 2000;
+  Site site(18);
+  std::string counted;
+  int runs = 0;
+  site.network().tap([&](const fake::Network::Route& route, const env::Message&) {
+    if (route.from == counted && route.service == mirror::kKeeperService && !route.is_reply) ++runs;
+  });
+  ASSERT_OK(site.start_mirrored());
+  site.traffic().stop();
+  site.network().inside_sites().delay = {30us, 70us};
+  const int writer = site.leader() + 1;
+  site.machine(host(writer)).timing() = {.slow_job_chance = 0, .disk = kDisk};
+  site.run_for(1s);
+  counted = host(writer);
+  std::vector<Nanos> took;
+  for (int write = 0; write < kWrites; ++write) {
+    site.client(writer).write({0, write % 64 * 512ULL, 512}, false, [&, sent = site.world().now()] {
+      took.push_back(site.world().now() - sent);
+    });
+    site.run_for(write % 5 * 37us);
+  }
+  site.run_for(1s);
+  ASSERT_EQ(took.size(), kWrites);
+  std::ranges::sort(took);
+  EXPECT_LT(runs, kWrites / 3);
+  EXPECT_LT(took[kWrites * 99 / 100], 2 * kDisk);
+  site.network().tap([](const auto&, const auto&) {});
+}
+
+TEST(Messages, ANeighbourThatHangsCostsAWriteUnderThreeMilliseconds) {
+  for (const int neighbour : {1, 2}) {
+    Site site(17);
+    ASSERT_OK(site.start_mirrored());
+    site.measure(site.leader() + neighbour);
+    site.run_for(500ms);
+    site.machine(host(site.leader() + neighbour)).pause();
+    site.run_for(400ms);
+    EXPECT_LT(site.longest_write(), 3ms);
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::takeover

@@ -1,2 +1,0 @@
-tidemark_subsystem(USES tm_config tm_cut tm_group tm_ship tm_site tm_store tm_wire
-                   TESTS_USE tm_simulator)

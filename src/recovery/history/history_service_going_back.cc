@@ -1,0 +1,160 @@
+// The keeper's part in a promotion that takes the volumes back, outside the journal. The points and
+// snapshots that this undoes end first, durably. Earlier ones have all that it overwrites, unless
+// they were regained.
+#include <algorithm>
+
+#include "base/rules.h"
+#include "history/history_service.h"
+#include "history/shelf.h"
+#include "history/window.h"
+#include "ship/layout.h"
+#include "undo/protocol.h"
+
+namespace tidemark::history {
+namespace {
+
+constexpr Nanos kRestInterval = 20ms;
+constexpr std::size_t kPatchesInSave = 4096;
+
+bool is_after(const proto::Point& point, std::uint64_t epoch, const wire::CutName& cut) {
+  return undo::order_of(point) > std::pair(epoch, cut.number());
+}
+
+Status save_what_is_undone(const std::shared_ptr<undo::UndoLog>& log, const undo::Held& point,
+                           undo::Recorder& recorder, store::Image& image,
+                           const ship::VolumeSizes& sizes) {
+  undo::Rewind rewind(log, point);
+  for (const auto& [volume, size] : sizes) {
+    for (std::uint64_t at = 0; at < size;) {
+      const auto parts = rewind.cover({volume, at, size - at}, kPatchesInSave);
+      TRY(parts);
+      std::vector<Extent> extents;
+      for (const auto& [extent, patch] : *parts) {
+        if (patch) extents.push_back(store::whole_blocks(extent, size));
+      }
+      TRY(recorder.before_mend({}, image, extents));
+      at = parts->back().extent.end();
+    }
+  }
+  return {};
+}
+
+// A regained snapshot of an earlier cut may rest on a moment after `point`. If what that needs
+// cannot be saved, as on a full disk, it ends: the promotion comes first.
+void spare_the_regained(const std::shared_ptr<undo::UndoLog>& log, const undo::Held& point,
+                        undo::Recorder& recorder, store::Image& image,
+                        const ship::VolumeSizes& sizes) {
+  std::vector<undo::Held> later = log->contents().holds;
+  std::erase_if(later, [&](const undo::Held& hold) {
+    return hold->overlays().empty() || hold->layer() <= point->layer();
+  });
+  if (later.empty() || save_what_is_undone(log, point, recorder, image, sizes)) return;
+  for (const undo::Held& hold : later) log->release(hold);
+}
+
+}  // namespace
+
+std::optional<ship::proto::Layout> HistoryService::layout_at(const wire::CutName& cut) const {
+  const Window::Step* step = window_->find(cut);
+  if (step == nullptr || !step->point.has_source_lsn()) return std::nullopt;
+  if (step->point.epoch() == epoch_) {
+    return ship::layout_at(layout_(), Lsn{step->point.source_lsn()});
+  }
+  ship::proto::Layout then;
+  for (const proto::PastVolume& past : volumes_at(step->point)) {
+    ship::proto::Volume& volume = *then.add_volumes();
+    volume.set_name(past.name());
+    volume.add_sizes()->set_bytes(past.size());
+    volume.set_whole_from(0);
+  }
+  return then;
+}
+
+std::uint64_t HistoryService::pledged_cut() const {
+  return window_->is_pledged_for(kReserveTime / 2) ? pledged_cut_ : 0;
+}
+
+void HistoryService::roll_back(const wire::CutName& cut, Callback<Status> done) {
+  if (cut.number() == 0) return done({});
+  when_at_rest([this, cut, done = std::move(done)]() mutable {
+    if (const Status whole = check_whole(cut); !whole) return done(whole);
+    env_.log.info("{}: returning the volumes to cut {}", shard_, cut.number());
+    const Window::Step step = *window_->find(cut);
+    end_undone([&](const proto::Point& point, VolumeId) {
+      return is_after(point, step.point.epoch(), cut);
+    });
+    // The layers know a volume only by its name, which a later one may have taken.
+    ship::VolumeSizes present;
+    for (const proto::PastVolume& volume : volumes_at(step.point)) {
+      present[volume_id(volume.name())] = *store_.volume_size(volume_id(volume.name()));
+    }
+    rewrite(
+        [present, log = past_->log(), hold = step.hold,
+         recorder = past_->recorder()](store::Image& image) -> Status {
+          spare_the_regained(log, hold, *recorder, image, present);
+          TRY(recorder->before_mend({}, image, {}));
+          return undo::Rewind(log, hold).replay([&](const Extent& extent, ByteView data) {
+            const auto size = present.find(extent.volume);
+            const bool counts = size != present.end() && extent.offset < size->second;
+            if (!counts) return Status{};
+            const std::uint64_t length = std::min(extent.length, size->second - extent.offset);
+            return image.mend({extent.volume, extent.offset, length}, data.substr(0, length));
+          });
+        },
+        std::move(done));
+  });
+}
+
+void HistoryService::return_to_kept(const std::vector<WayBack>& cuts, undo::SetAside set_aside,
+                                    Callback<Status> done) {
+  if (cuts.empty()) return done({});
+  // A borrowed layer may have a block that never changed in this copy.
+  auto keep = [set_aside = std::move(set_aside), recorder = past_->recorder()](
+                  store::Image& image, std::span<const Extent> extents) -> Status {
+    TRY(recorder->before_mend({}, image, extents));
+    return set_aside(image, extents);
+  };
+  when_at_rest([this, cuts, rollback = kept_.rollback(cuts, std::move(keep)),
+                done = std::move(done)]() mutable {
+    end_undone([&](const proto::Point& point, VolumeId volume) {
+      return std::ranges::any_of(cuts, [&](const WayBack& way) {
+        return is_after(point, epoch_, way.by_layer.cut()) &&
+               (std::ranges::count(way.by_layer.volumes(), std::to_underlying(volume)) > 0 ||
+                std::ranges::count(way.to_blank, volume, &Extent::volume) > 0);
+      });
+    });
+    rewrite(rollback, std::move(done));
+  });
+}
+
+void HistoryService::end_undone(undo::IsUndone is_undone) {
+  if (!rule_holds("end-what-a-promotion-undoes")) return;
+  window_->end_those(is_undone);
+  shelf_->end_those(is_undone);
+}
+
+// A record that a restart could replay would undo a rollback.
+void HistoryService::when_at_rest(Callback<> then) {
+  rest_timer_ = env_.loop.timer([this, then = std::move(then)]() mutable {
+    if (!store_.is_at_rest() && rule_holds("roll-back-at-rest")) {
+      return rest_timer_->set(kRestInterval);
+    }
+    then();
+  });
+  rest_timer_->set(0ns);
+}
+
+void HistoryService::rewrite(std::function<Status(store::Image&)> work, Callback<Status> done) {
+  auto outcome = std::make_shared<Status>();
+  store_.run_at(
+      store_.head(),
+      [outcome, recorder = past_->recorder(), work = std::move(work)](store::Image& image) {
+        *outcome = recorder->before_mend({}, image, {});
+        if (*outcome) *outcome = work(image);
+        // Also after a failure: an operator may take the volumes as they are.
+        if (Status synced = image.sync(); !synced) *outcome = std::move(synced);
+      },
+      role_.guard([outcome, done = std::move(done)]() mutable { done(*outcome); }));
+}
+
+}  // namespace tidemark::history

@@ -1,0 +1,122 @@
+// One copy's named snapshots: their file, their holds, and their exports. Loop thread only.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "history/changed_blocks.h"
+#include "history/drill.h"
+#include "history/overdue.h"
+#include "history/past.h"
+#include "status/admin.pb.h"
+
+namespace tidemark::history {
+
+undo::Hold::Terms terms_of(const proto::NamedSnapshot& about,
+                           undo::Hold::Kind kind = undo::Hold::Kind::kSnapshot);
+admin::proto::History::Snapshot outline_of(const proto::NamedSnapshot& about);
+
+class Shelf {
+ public:
+  struct Copy {
+    std::string shard;
+    std::string path;  // Of the file.
+    std::uint64_t store_id = 0;
+    std::function<bool(const proto::PastVolume&)> still_has;
+    std::function<bool(const proto::PastVolume&)> has_changed_unseen;
+    std::function<std::shared_ptr<Snapshot>(const undo::Held&, proto::Point)> make_view;
+    std::function<std::string()> partner;  // Empty if there is none.
+    std::function<bool(const proto::NamedSnapshot&)>
+        is_needed;  // By a rollback that has not ended.
+    std::function<bool(const proto::NamedSnapshot&)> may_expire;
+  };
+
+  struct Found {
+    Result<proto::NamedSnapshots> stored;
+    std::map<std::uint64_t, undo::Spans>
+        overlays;  // By the id of each snapshot that has all of its own.
+  };
+
+  static Found read(const undo::UndoFolder& folder,
+                    const std::string& path);  // Blocks. Any thread.
+  // Takes up the holds.
+  static Result<std::unique_ptr<Shelf>> open(env::Env env, Past& past, Copy copy,
+                                             const Found& found);
+  Shelf(env::Env env, Past& past, Copy copy) : env_(env), past_(past), copy_(std::move(copy)) {}
+  ~Shelf();
+
+  bool is_unstored() const { return is_unstored_; }  // Then expire() tries again.
+  void describe(proto::State& state) const;
+  void describe(admin::proto::ShardStatus& status) const;
+  std::uint64_t bytes() const;  // Of the undo log from the oldest on, and of overlays.
+  std::uint64_t bytes_of(VolumeId volume) const;  // Of content, for those that can be given up.
+  std::string oldest() const;                     // Its name. Empty if none is kept.
+  std::string loss() const;  // Of one that should still be there. Empty if there is none.
+
+  // `about` has its point and volumes, which `view` holds durably.
+  void keep(proto::NamedSnapshot about, const std::shared_ptr<Snapshot>& view,
+            Callback<Status> done);
+  void remove(const proto::DeleteSnapshots& order, Callback<Status> done);
+  void expire();  // Call it often.
+  void give_up_oldest(const std::string& reason);
+  void end_those(undo::IsUndone is_undone);
+
+  // It ends with the snapshot. With `is_pledge`, the snapshot lasts for as long as it does.
+  Result<std::shared_ptr<Snapshot>> view_of(std::uint64_t id, bool is_pledge,
+                                            undo::PastVolumes& volumes);
+  Result<undo::Held> hold_of(std::uint64_t id) const;  // Also of one that keeps only its changes.
+  void let_go_of(const Snapshot& view);                // That one no longer ends with its snapshot.
+  // Code ENOENT if there is no export of that name.
+  Result<std::shared_ptr<nbd::Export>> open(const std::string& asked_name);
+
+  // --- Keeping level with the site's other copy. `theirs` is as that describes it.
+  bool has_news() const;  // It keeps some, or the other may keep one that has ended here.
+  std::uint64_t fingerprint() const;                                 // Equal if both keep the same.
+  void learn_from(const std::vector<proto::NamedSnapshot>& theirs);  // What was deleted.
+  bool lacks(const proto::NamedSnapshot& theirs) const;
+  // A new hold, of the volumes of `about`, on the next later snapshot that has them all. Or null.
+  undo::Held hold_next_after(const proto::NamedSnapshot& about) const;
+  void regain(proto::NamedSnapshot about,
+              const undo::Held& hold);  // It takes over the durable hold.
+
+ private:
+  struct Reader {
+    std::weak_ptr<Snapshot> view;
+    bool is_pledge = false;
+  };
+  struct Entry {
+    proto::NamedSnapshot about;
+    undo::Held hold;  // Null once it has ended.
+    std::weak_ptr<Snapshot> maker;
+    Overdue overdue;
+    std::vector<Reader> readers;
+    std::weak_ptr<Drill> exports;
+
+    Status check_readable() const;
+    void end_readers(const Error& reason);
+  };
+
+  std::vector<undo::Held> holds() const;
+  bool is_pledged(const Entry& entry) const;
+  void take_up(const proto::NamedSnapshot& about, const Found& found);
+  void note_place(Entry& entry) const;  // Of its hold, for the file.
+  void delete_entry(Entry& entry, bool keeps_changes, const std::string& reason);
+  const Entry* find_oldest() const;  // That can be given up. Or null.
+  void store(Callback<Status> done = {});
+  void end(Entry& entry, const std::string& reason);
+  // As it can be read now: `evicted` names the volumes that have been removed since.
+  proto::NamedSnapshot present_part_of(const Entry& entry) const;
+  Result<Entry*> find_readable(std::uint64_t id);
+  Result<ChangedBlocks::Earlier> find_earlier(const std::string& name_and_id,
+                                              const std::string& volume) const;
+
+  env::Env env_;
+  Past& past_;
+  Copy copy_;
+  std::list<Entry> entries_;  // As they came.
+  std::string damage_;        // Of the file, until the next order.
+  bool is_unstored_ = false;
+  std::unique_ptr<env::Worker> worker_;
+};
+
+}  // namespace tidemark::history

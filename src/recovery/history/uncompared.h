@@ -1,0 +1,14 @@
+// A copy's past keeps what a trusted file held, even after a dispute about it has been settled.
+#pragma once
+
+#include "undo/history.pb.h"
+
+namespace tidemark::history {
+
+// Whether the copy may show at `point`, or else at present, what the source never had.
+inline bool may_be_uncompared(const proto::State& copy, const proto::Point* point) {
+  const std::int64_t until = copy.trust_ended_unix_ms();
+  return copy.follows_a_trust() || (point != nullptr && until != 0 && point->unix_ms() <= until);
+}
+
+}  // namespace tidemark::history

@@ -1,0 +1,1 @@
+tidemark_subsystem(USES tm_admin tm_inspect tm_takeover TESTS_USE tm_simulator)

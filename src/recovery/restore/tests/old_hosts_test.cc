@@ -1,0 +1,73 @@
+// A shard is restored on another machine, while its old one may be alive.
+#include <gmock/gmock.h>
+
+#include "restore/tests/rig.h"
+#include "wire/pack.h"
+
+namespace tidemark::restore {
+namespace {
+
+using config::Mirrors;
+
+mirror::ShardKey key_of_s3(Rig& rig) {
+  const env::Entry entry = rig.cluster().world().etcd("east").get(mirror::key_of("s3"));
+  return wire::unpack<mirror::ShardKey>(entry.value).value_or(mirror::ShardKey{});
+}
+
+Status replace_a_host(Rig& rig) {
+  TRY(rig.cluster().start());
+  rig.run_for(3s);
+  rig.stop_clients();
+  rig.hosts().replace_machine("east-3");
+  rig.lose_disk("east-3");
+  rig.run_for(3s);
+  return {};
+}
+
+TEST(OldHost, WithNoSealTheOperatorMustSayThatItIsOff) {
+  Rig rig(1, Mirrors::kOff);
+  ASSERT_OK(replace_a_host(rig));
+  const Status refused = rig.restore(true);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("--without-old-host east-3"));
+  rig.without_old_hosts = {"east-3"};
+  ASSERT_OK(rig.restore(true));
+  EXPECT_OK(rig.await_equal_sites());
+}
+
+TEST(OldHost, ASealNeedsNoWordAndIsTakenFromItsRun) {
+  Rig rig(1, Mirrors::kOn);
+  ASSERT_OK(replace_a_host(rig));
+  const std::uint64_t old_run = key_of_s3(rig).run();
+  rig.begin(false);
+  ASSERT_TRUE(rig.cluster().world().run_until(
+      [&] { return !rig.is_busy() || rig.progress().moved_bytes > 0; }));
+  EXPECT_NE(key_of_s3(rig).run(), old_run);
+  EXPECT_TRUE(mirror::is_sealed(key_of_s3(rig)));
+  EXPECT_OK(rig.await_outcome());
+}
+
+// give-way-to-another-run
+TEST(OldHost, OneThatWakesDoesNotTakeTheKeyBack) {
+  Rig rig(1, Mirrors::kOn);
+  ASSERT_OK(rig.cluster().start());
+  rig.run_for(3s);
+  rig.stop_clients();
+  const auto volume = rig.open("s3.data").value();
+  rig.cluster().machine("east-3").pause();
+  ASSERT_OK(rig.await("the seal", [&] { return mirror::is_sealed(key_of_s3(rig)); }));
+  mirror::ShardKey claimed = key_of_s3(rig);
+  claimed.set_serial(claimed.serial() + 1);
+  claimed.set_run(claimed.run() + 1);
+  rig.cluster().world().etcd("east").put(mirror::key_of("s3"), claimed.SerializeAsString());
+  rig.cluster().machine("east-3").resume();
+  const auto answers = std::make_shared<int>(0);
+  auto count = [answers](const auto& outcome) { *answers += outcome.has_value() ? 1 : 0; };
+  volume->read(0, 4096, count);
+  volume->write(4096, "mail", true, count);
+  rig.run_for(10s);
+  EXPECT_EQ(*answers, 0);
+}
+
+}  // namespace
+}  // namespace tidemark::restore

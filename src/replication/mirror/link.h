@@ -1,0 +1,125 @@
+// A shard's channel to one neighbour, and so one tail. It never reconnects.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "env/dialer.h"
+#include "mirror/lease.h"
+#include "mirror/run.h"
+#include "mirror/shard_key.h"
+#include "store/store.h"
+
+namespace tidemark::mirror {
+
+// Makes the messages of all a shard's links.
+class RunSource {
+ public:
+  struct Packed {
+    Lsn end{};
+    env::Message message;
+  };
+
+  RunSource(store::Store& store, Bytes secret) : store_(store), reader_(store, std::move(secret)) {}
+  const store::Store& store() const { return store_; }
+  void set_trim(Lsn trim) { trim_ = trim; }
+  Round begin_round() { return round_ = Round{std::to_underlying(round_) + 1}; }
+  Round round() const { return round_; }
+  bool has_records_from(Lsn lsn) const;  // And will for a while yet.
+  Result<Packed> run_from(Lsn lsn);
+  env::Message pack(proto::ToKeeper& request, Bytes body = {}) const;
+
+ private:
+  store::Store& store_;
+  RunReader reader_;
+  Lsn trim_{};
+  Round round_{};
+};
+
+class Link {
+ public:
+  // `on_change` follows an ack, or the end of the channel. It may destroy the link.
+  Link(env::Env env, RunSource& source, const std::string& shard, const std::string& node,
+       Callback<> on_change);
+
+  // Once the neighbour has answered, it needs begin_at(), and then catches up with the journal.
+  bool awaits_begin() const { return is_open() && has_answered_ && !sent_; }
+  // What has left memory must be given to forward(), from the disk or another link's fetch().
+  // Their runs end at different places, so it keeps to one of them.
+  void begin_at(Lsn lsn, bool copies_from_disk);
+  bool copies_from_disk() const { return copies_from_disk_; }
+  std::optional<Lsn> wants_copy_from() const;
+  void forward(const proto::Tail& part);
+  bool is_fetching() const { return on_fetched_ != nullptr; }
+  void fetch(Lsn from, Callback<const proto::Tail&> done);
+  void pump();
+  void tick();
+  void ping_for_the_round();  // Or as soon as the last ping is answered.
+  void close(const Error& reason);
+  void close_if_unsound();
+  // Asks the neighbour to destroy the tail, until it answers. That works on a closed link too.
+  void release();
+
+  const proto::TailName& name() const { return name_; }
+  bool is_open() const { return channel_ != nullptr; }
+  // It is open, and the neighbour neither complains nor leaves it unanswered.
+  bool is_sound() const;
+  bool is_late() const { return unanswered_ticks_ > 1; }
+  bool is_beyond_recovery() const { return !is_open() || !complaint_.empty(); }
+  // Nobody has fenced the tail, and nobody can.
+  bool is_released() const { return is_released_; }
+  // Until then, by Clock::boot(), no takeover that needs this tail has given the shard away.
+  Nanos leased_until() const { return leased_until_; }
+  // The tail was not yet fenced at some moment after this round began.
+  Round vouched_for() const { return vouched_for_; }
+  bool is_live() const { return is_open() && end_ >= live_from_; }
+  std::optional<Lsn> sent() const { return is_open() && !is_copying_ ? sent_ : std::nullopt; }
+  std::uint64_t unsent_bytes() const {
+    return is_open() && sent_ && !is_copying_ ? source_.store().head() - *sent_ : 0;
+  }
+  // As the neighbour last said of its own shipping.
+  bool keeps_up() const { return is_open() && keeps_up_; }
+  bool was_refused() const { return was_refused_; }
+  Lsn begin() const { return begin_; }  // Before any of it was trimmed.
+  Lsn end() const { return end_; }  // The neighbour's tail reached this. It stays after a close.
+  const std::string& problem() const { return problem_; }
+
+ private:
+  void ping();
+  void report(const Status& outcome);
+  Status on_message(const env::Message& message);
+
+  env::Env env_;
+  RunSource& source_;
+  Callback<> on_change_;
+  proto::TailName name_;
+  std::unique_ptr<env::Channel> channel_;
+  std::string problem_;
+  std::string complaint_;  // It stays, since the tail may have lost its front.
+  std::optional<Lsn> sent_;
+  Lsn begin_{};
+  Lsn received_{};
+  Lsn end_{};
+  Lsn live_from_{UINT64_MAX};  // Where sending first caught up.
+  bool awaits_pong_ = false;
+  Nanos next_ping_{};
+  Nanos pinged_at_{};  // By Clock::boot().
+  Nanos leased_until_ = Nanos::min();
+  Round pinged_for_{};
+  Round vouched_for_{};
+  bool is_copying_ = false;
+  bool copies_from_disk_ = false;
+  bool has_forwarded_ = false;
+  Callback<const proto::Tail&> on_fetched_;
+  bool was_refused_ = false;
+  bool has_answered_ = false;
+  bool keeps_up_ = false;
+  int unanswered_ticks_ = 0;
+  std::unique_ptr<env::Dialer> releaser_;
+  bool is_released_ = false;
+};
+
+using Links = std::vector<std::shared_ptr<Link>>;
+
+}  // namespace tidemark::mirror

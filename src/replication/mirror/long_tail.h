@@ -1,0 +1,66 @@
+// A tail that may outgrow memory: its older runs go to files, a piece at a time. Loop thread only.
+//
+// Pieces are written without a sync and off the loop, so they cost the writer's acks nothing. They
+// count for nothing after a restart unless save() has synced them.
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "env/env.h"
+#include "mirror/tail.h"
+
+namespace tidemark::mirror {
+
+class LongTail {
+ public:
+  struct Place {
+    std::string file;               // Of the newest runs, once saved.
+    std::string pieces;             // A folder.
+    std::uint64_t spare_bytes = 0;  // Pieces leave this much of the disk free.
+  };
+
+  // `worker` outlives this.
+  LongTail(env::Disk& disk, env::Worker& worker, Place place, Tail newest);
+  // One that was saved. Blocks.
+  static Result<std::unique_ptr<LongTail>> load(env::Disk& disk, env::Worker& worker, Place place);
+
+  Status append(proto::Run run) { return newest_->append(std::move(run)); }
+  void trim(Lsn lsn, Lsn durable);
+  // Starts to move about `bytes` to a file, if it has that many.
+  void put_away(std::uint64_t bytes);
+  void fence_under(const proto::ShardKey& key) { newest_->fence_under(key); }  // Before save().
+  void check_space();
+  // It takes no more runs after this call. All is durable when `done` gets no error.
+  void save(Callback<Status> done);
+  // Removes its files. Nothing may be called afterwards.
+  void discard();
+
+  const Tail& newest() const { return *newest_; }
+  std::uint64_t memory_bytes() const { return newest_->memory_bytes() + unwritten_bytes_; }
+  bool has_pieces() const { return !pieces_.empty(); }
+  const Status& disk_problem() const { return disk_problem_; }  // It should then be given up.
+  proto::Tail summary() const;
+  // As Tail::part(). `done` may run before the call returns.
+  void fetch(Lsn from, std::uint64_t max_bytes, Callback<Result<proto::Tail>> done);
+
+ private:
+  struct Piece {
+    Lsn begin{};
+    std::shared_ptr<const Tail> unwritten;
+  };
+
+  std::string path_of(Lsn begin) const;
+
+  env::Disk& disk_;
+  env::Worker& worker_;
+  Place place_;
+  std::shared_ptr<Tail> newest_;
+  std::deque<Piece> pieces_;  // Each ends where the next, or newest(), begins.
+  std::uint64_t unwritten_bytes_ = 0;
+  std::shared_ptr<const Tail> last_read_;
+  Status disk_problem_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::mirror

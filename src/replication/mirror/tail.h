@@ -1,0 +1,44 @@
+// A neighbour's copy of the end of one shard's journal: consecutive runs, in memory.
+#pragma once
+
+#include <deque>
+
+#include "base/ids.h"
+#include "base/result.h"
+#include "mirror/mirror.pb.h"
+
+namespace tidemark::mirror {
+
+class Tail {
+ public:
+  Tail(std::string shard, std::uint64_t id);
+
+  Status append(proto::Run run);
+  // Drops the runs that end by `lsn`. The shard's own disk has come as far as `durable`.
+  void trim(Lsn lsn, Lsn durable);
+  // Moves its oldest runs, up to about `bytes` and not past end(), into a tail of their own.
+  Tail split_off(std::uint64_t bytes);
+
+  void fence_under(const proto::ShardKey& key) { *summary_.mutable_fenced_under() = key; }
+
+  const std::string& shard() const { return summary_.shard(); }
+  std::uint64_t id() const { return summary_.id(); }
+  Lsn begin() const { return Lsn{summary_.begin()}; }
+  Lsn received() const { return received_; }
+  Lsn end() const { return Lsn{summary_.end()}; }  // Of the last whole run.
+  std::uint64_t memory_bytes() const { return memory_bytes_; }
+  // With the runs from `from` towards end(), until they reach `max_bytes`.
+  proto::Tail part(Lsn from, std::uint64_t max_bytes) const;
+
+  // The file of a fenced tail. These take long, so they belong on a worker.
+  Bytes encode() const;
+  static Result<Tail> decode(ByteView file);
+
+ private:
+  proto::Tail summary_;  // Without runs.
+  std::deque<proto::Run> runs_;
+  Lsn received_{};  // Zero before the first run.
+  std::uint64_t memory_bytes_ = 0;
+};
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,106 @@
+// A source node's service to its neighbours: keeps the tails of their journals.
+//
+// Invariants:
+//  - A tail has one writer, the channel that opened it, and no hole.
+//  - A tail is on disk, and takes no more records, before anyone is told where it ends.
+//  - A tail whose writer has gone is kept for as long as its shard's key names it, or may
+//    have forgotten it, unless the shard releases it.
+//  - One that is only on the key's trail is kept while there is room: its shard has it too.
+//  - No tail is both fenced and released.
+//  - A file that cannot be used is kept for as long as any key names it: a restart may yet read it.
+//  - No tail is called lost while a shortage keeps the folder from being read.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "mirror/fence_room.h"
+#include "mirror/long_tail.h"
+#include "mirror/pulse.h"
+#include "mirror/shard_key.h"
+#include "wire/callers.h"
+
+namespace tidemark::mirror {
+
+class TailKeeper {
+ public:
+  struct Events {
+    Callback<> on_orphans;
+    Callback<const std::string&, const ShardKey&> on_key;  // As just read, with its shard.
+  };
+
+  // Begins to load the fenced tails in `folder`. A journal's size sets the scale of its bounds. No
+  // job needs it to live on, so the loop may be an env::LooseWorkers.
+  TailKeeper(env::Env env, std::string node, std::string folder, std::set<std::string> site_nodes,
+             std::uint64_t journal_bytes, Events events);
+
+  void set_site_nodes(std::set<std::string> nodes) { site_nodes_ = std::move(nodes); }
+  bool has_loaded() const { return has_loaded_; }  // Until then it may have any fenced tail.
+  std::vector<std::uint64_t> orphans() const;
+  std::vector<proto::Tail> fenced_tails_of(const std::string& shard) const;  // Without runs.
+  // Some runs from `from` on, and few past `to`. `done` may run before the call returns, or never
+  // if the tail goes meanwhile.
+  void read(const std::string& shard, std::uint64_t id, Lsn from, Lsn to,
+            Callback<Result<proto::Tail>> done) const;
+  void note_keeping_up() { kept_up_at_ = env_.clock.steady(); }  // A shard of this node does.
+  // It then takes no more records: a tail that it saved would go when the right disk comes back.
+  void set_on_wrong_disk(bool is_wrong) { is_on_wrong_disk_ = is_wrong; }
+
+ private:
+  struct Kept {
+    std::unique_ptr<LongTail> tail;
+    std::optional<wire::CallerId> writer;
+    enum { kInMemory, kSaving, kSaved } place = kInMemory;
+    std::vector<wire::CallerId> fencers;  // Waiting until it is saved.
+  };
+
+  struct Loaded {
+    std::map<std::uint64_t, Result<std::unique_ptr<LongTail>>> tails;
+    std::vector<std::string> pieces;  // The names of their folders.
+  };
+  void load();
+  void on_loaded(Result<Loaded> loaded);
+  void remove_stray_pieces(const std::vector<std::string>& names);
+  void on_request(wire::CallerId caller, proto::ToKeeper request, Bytes body);
+  Status serve(wire::CallerId caller, proto::ToKeeper request, Bytes body);
+  Status extend(Kept& kept, proto::ToKeeper request, Bytes body);
+  void fence(wire::CallerId caller, const proto::Tail& order);
+  void release(wire::CallerId caller, std::uint64_t id);
+  void hang_up_on_writer(std::uint64_t id);
+  void on_saved(std::uint64_t id, const Status& saved);
+  void send_part(wire::CallerId caller, const proto::Tail& part);
+  void on_pulse();
+  void refuse(wire::CallerId caller, const Error& reason);
+  void part_from(wire::CallerId caller);
+  void sweep();
+  void sweep_unusable();
+  std::uint64_t bytes_to_fence() const;
+  bool has_room_for(LongTail& tail) const;
+  void drop(std::uint64_t id);
+  LongTail::Place place_of(std::uint64_t id) const;
+
+  env::Env env_;
+  std::string node_;
+  std::string folder_;
+  std::set<std::string> site_nodes_;
+  std::uint64_t journal_bytes_;
+  Events events_;
+  bool has_loaded_ = false;
+  bool is_on_wrong_disk_ = false;
+  Nanos kept_up_at_ = Nanos::min();
+  std::map<std::uint64_t, Kept> tails_;
+  std::set<std::uint64_t> unusable_;
+  std::deque<std::uint64_t> released_;  // The latest, for a shard that missed the answer.
+  std::map<wire::CallerId, std::uint64_t> tail_of_;
+  Pulse pulse_;
+  std::uint64_t pulses_ = 0;
+  std::unique_ptr<env::Timer> sweep_timer_;
+  std::unique_ptr<env::Timer> load_timer_;
+  std::unique_ptr<env::Worker> worker_;
+  FenceRoom room_;
+  wire::Callers<proto::ToKeeper> callers_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,326 @@
+#include "source/frontend.h"
+
+#include <algorithm>
+
+#include "base/rules.h"
+#include "nbd/runs.h"
+#include "source/exports.h"
+#include "store/block.h"
+
+namespace tidemark::source {
+namespace {
+
+constexpr std::size_t kMaxDataRuns = 1024;
+
+std::unexpected<Error> withdrawn() {
+  return fail("the volume was restored or removed, or its database moved");
+}
+
+bool overlap(const Extent& a, const Extent& b) {
+  return a.volume == b.volume && a.offset < b.end() && b.offset < a.end();
+}
+
+// The share of a write that goes with one record of its first part, so that all of it is checked
+// before any is journaled. Shares overlap by a cell.
+Status check_share(const Extent& extent, ByteView data, std::uint64_t part_bytes,
+                   std::uint64_t record) {
+  const std::uint64_t share = store::kMaxRecordPayload * (1 + (data.size() - 1) / part_bytes);
+  const std::uint64_t at = std::min(record * share, data.size());
+  return check_clients_data(extent.volume, extent.offset + at,
+                            data.substr(at, share + store::kMarkCellBytes));
+}
+
+}  // namespace
+
+// A store that is destroyed drops its callbacks, so close() must be able to answer instead.
+template <typename T>
+Callback<Result<T>> Frontend::when_showable(const Extent& extent, Callback<Result<T>> done) {
+  const auto place = reading_.insert(reading_.end(), {extent, std::move(done)});
+  auto show = [this, place](Result<T> found) {
+    const Extent shown = place->extent;
+    auto reply = std::get<Callback<Result<T>>>(std::move(place->done));
+    reading_.erase(place);
+    if (!found) return reply(std::move(found));
+    await_showable(
+        shown, [found = std::move(found), reply = std::move(reply)](const Status& open) mutable {
+          reply(open ? std::move(found) : std::unexpected(open.error()));
+        });
+  };
+  const mirror::Round round = begin_round();
+  return [self = shared_from_this(), show, round](Result<T> found) {
+    if (self->store_ == nullptr) return;
+    if (!found || self->has_lease(round)) return show(std::move(found));
+    self->unvouched_[round] = [show, found = std::move(found)]() mutable {
+      show(std::move(found));
+    };
+  };
+}
+
+void Frontend::show_what_is_vouched_for() {
+  while (!unvouched_.empty() && has_lease(unvouched_.begin()->first)) {
+    unvouched_.extract(unvouched_.begin()).mapped()();
+  }
+}
+
+// A write's client may have died, and its successor must not see the range change under it.
+void Frontend::when_unblocked(const Extent& extent, auto read) {
+  if (store_ == nullptr) return read(std::unexpected(closed_because_));
+  const auto last = std::find_if(blocked_.rbegin(), blocked_.rend(), [&](const Blocked& blocked) {
+    return overlap(blocked.change.extent, extent);
+  });
+  last == blocked_.rend() ? read({}) : last->readers.push_back(std::move(read));
+}
+
+class Frontend::Volume : public nbd::Export {
+ public:
+  Volume(std::shared_ptr<Frontend> frontend, VolumeId id, std::uint64_t size)
+      : frontend_(std::move(frontend)),
+        id_(id),
+        size_(size),
+        withdrawals_(frontend_->withdrawals_[id]) {}
+
+  std::uint64_t size() const override { return size_; }
+  bool read_only() const override { return false; }
+
+  void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
+    if (is_withdrawn()) return done(withdrawn());
+    const Extent extent{id_, offset, length};
+    frontend_->when_unblocked(extent, [&frontend = *frontend_, extent,
+                                       done = std::move(done)](const Status& open) mutable {
+      if (!open) return done(std::unexpected(open.error()));
+      frontend.store_->read(extent, frontend.when_showable<Bytes>(extent, std::move(done)));
+    });
+  }
+
+  void write(std::uint64_t offset, ByteView data, bool /*fua*/, Callback<Status> done) override {
+    if (is_withdrawn()) return done(withdrawn());
+    frontend_->change({{id_, offset, data.size()}, data, std::move(done)});
+  }
+
+  void write_lent(std::uint64_t offset, ByteView data, bool /*fua*/,
+                  Callback<Status> done) override {
+    if (is_withdrawn()) return done(withdrawn());
+    frontend_->change({{id_, offset, data.size()}, data, std::move(done), true});
+  }
+
+  void zero(std::uint64_t offset, std::uint64_t length, bool /*fua*/,
+            Callback<Status> done) override {
+    if (is_withdrawn()) return done(withdrawn());
+    frontend_->change({{id_, offset, length}, {}, std::move(done)});
+  }
+
+  void as_one(Callback<> changes) override { frontend_->as_one(std::move(changes)); }
+
+  // Whatever was answered is durable.
+  void flush(Callback<Status> done) override {
+    if (is_withdrawn()) return done(withdrawn());
+    if (frontend_->store_ == nullptr) return done(std::unexpected(frontend_->closed_because_));
+    frontend_->answer_under_lease({.done = std::move(done), .round = frontend_->begin_round()});
+  }
+
+  void block_status(std::uint64_t offset, std::uint64_t length,
+                    Callback<Result<std::vector<nbd::Run>>> done) override {
+    if (is_withdrawn()) return done(withdrawn());
+    const Extent extent{id_, offset, length};
+    auto convert = [extent, done = std::move(done)](Result<std::vector<Extent>> data) mutable {
+      if (!data) return done(std::unexpected(data.error()));
+      done(nbd::runs_of(extent, *data, kMaxDataRuns));
+    };
+    frontend_->when_unblocked(extent, [&frontend = *frontend_, extent,
+                                       convert = std::move(convert)](const Status& open) mutable {
+      if (!open) return convert(std::unexpected(open.error()));
+      frontend.store_->data_runs(
+          extent, kMaxDataRuns,
+          frontend.when_showable<std::vector<Extent>>(extent, std::move(convert)));
+    });
+  }
+
+ private:
+  bool is_withdrawn() const { return withdrawals_ != opened_after_; }
+
+  std::shared_ptr<Frontend> frontend_;
+  VolumeId id_;
+  std::uint64_t size_;
+  const std::uint64_t& withdrawals_;
+  std::uint64_t opened_after_ = withdrawals_;
+};
+
+std::shared_ptr<nbd::Export> Frontend::open(VolumeId volume) {
+  return std::make_shared<Volume>(shared_from_this(), volume, *store_->volume_size(volume));
+}
+
+void Frontend::withdraw(VolumeId volume) {
+  ++withdrawals_[volume];
+  if (gate_ != nullptr && !blocked_.empty() && blocked_.front().change.extent.volume == volume) {
+    gate_->end_parts();
+  }
+  std::vector<Callback<Status>> refused;
+  for (Blocked& blocked : std::exchange(blocked_, {})) {
+    if (blocked.change.extent.volume == volume) {
+      refused.push_back(std::move(blocked.change.done));
+      std::ranges::move(blocked.readers, std::back_inserter(refused));
+    } else {
+      blocked_.push_back(std::move(blocked));
+    }
+  }
+  for (Callback<Status>& done : refused) done(withdrawn());
+}
+
+void Frontend::change(Change change) {
+  if (store_ == nullptr) return change.done(std::unexpected(closed_because_));
+  if (change.extent.length == 0) return change.done({});
+  if (blocked_.empty() && !is_gathering_ && try_append(change)) return;
+  if (change.is_lent) return blocked_.push_back({std::move(change), nullptr});
+  auto copy = std::make_unique<Bytes>(change.data);
+  change.data = *copy;
+  blocked_.push_back({std::move(change), std::move(copy)});
+}
+
+void Frontend::as_one(Callback<> changes) {
+  const std::size_t first = blocked_.size();
+  is_gathering_ = true;
+  changes();
+  is_gathering_ = false;
+  for (std::size_t at = first; at + 1 < blocked_.size(); ++at) {
+    blocked_[at].change.has_sequel = true;
+  }
+  if (first == 0) append_blocked();
+}
+
+void Frontend::append_blocked() {
+  while (!blocked_.empty() && try_append(blocked_.front().change)) {
+    auto readers = std::move(blocked_.front().readers);
+    blocked_.pop_front();
+    for (Callback<Status>& read : readers) {
+      read(store_ != nullptr ? Status{} : std::unexpected(closed_because_));
+    }
+  }
+}
+
+bool Frontend::try_append(Change& change) {
+  // A write goes in whole, unless it is too large for the journal. Its parts are then whole blocks,
+  // and no other change comes between them.
+  const std::uint64_t most = store_->capacity() / 4 / store::kBlockBytes * store::kBlockBytes;
+  const bool is_zero = change.data.empty();
+  do {
+    const ByteView part = change.data.substr(0, most);
+    if (!store_->has_room(part.size(), 1 + part.size() / store::kMaxRecordPayload)) {
+      // The rest may wait for hours, and the group's cuts must not.
+      if (gate_ != nullptr && store_->space_wanted() != 0) gate_->end_parts();
+      return false;
+    }
+    if (change.is_lent && change.data.size() == change.extent.length) {
+      const std::uint64_t record = change.has_begun ? store_->prepared_records() : 0;
+      if (Status clean = check_share(change.extent, change.data, part.size(), record); !clean) {
+        store_->drop_prepared();
+        change.done(std::move(clean));
+        return true;
+      }
+    }
+    if (!prepare(change, part)) return false;
+    change.data.remove_prefix(part.size());
+    const std::optional<cut::Ticket> ticket = sequence();
+    const Lsn begin = store_->head();
+    const bool has_several_records = part.size() > store::kMaxRecordPayload;
+    is_zero ? store_->append_zero(change.extent) : store_->append_prepared();
+    if (gate_ != nullptr) {
+      if (has_several_records) gate_->keep_whole(begin, store_->head());
+      gate_->note_part(begin, store_->head(), change.data.empty() && !change.has_sequel);
+    }
+    if (guard_ != nullptr) guard_->time_write();
+    pending_.push_back({store_->head(), change.extent, ticket,
+                        change.data.empty() ? std::move(change.done) : nullptr});
+  } while (!change.data.empty());
+  return true;
+}
+
+// False if more of `part` is left for a later turn.
+bool Frontend::prepare(Change& change, ByteView part) {
+  if (!std::exchange(change.has_begun, true)) store_->drop_prepared();
+  const std::uint64_t offset = change.extent.end() - change.data.size();
+  std::uint64_t at = store_->prepared_records() * store::kMaxRecordPayload;
+  while (at < part.size()) {
+    store_->prepare_write(change.extent.volume, offset + at,
+                          part.substr(at, store::kMaxRecordPayload));
+    at += store::kMaxRecordPayload;
+    if (change.is_lent) break;
+  }
+  return at >= part.size();
+}
+
+// Whatever a read shows may be depended on, so it must be as safe as an answered write.
+void Frontend::await_showable(const Extent& extent, Callback<Status> done) {
+  if (store_ == nullptr) return done(std::unexpected(closed_because_));
+  const auto ticket = rule_holds("hold-reads") ? sequence() : std::nullopt;
+  const Lsn safe = rule_holds("mirror-before-showing") ? answerable() : store_->durable();
+  const auto shown = std::find_if(pending_.rbegin(), pending_.rend(), [&](const Pending& write) {
+    return overlap(write.extent, extent);
+  });
+  if (shown == pending_.rend() || shown->until <= safe) {
+    return answer_under_lease({{}, {}, ticket, std::move(done)});
+  }
+  pending_.insert(shown.base(), {shown->until, {}, ticket, std::move(done)});
+}
+
+std::optional<cut::Ticket> Frontend::sequence() {
+  if (gate_ == nullptr) return std::nullopt;
+  return gate_->sequence();
+}
+
+// With no mirror, only the witness can tell damage to the last sync from a torn write.
+bool Frontend::needs_sync_mark() const {
+  return (guard_ == nullptr || !guard_->is_mirrored()) && rule_holds("witness-before-answering");
+}
+
+Lsn Frontend::answerable() const {
+  return std::min(needs_sync_mark() ? store_->witnessed() : store_->durable(),
+                  guard_ != nullptr ? guard_->answerable() : store_->head());
+}
+
+void Frontend::on_store_progress() {
+  show_what_is_vouched_for();
+  for (Pending& pending : std::exchange(unleased_, {})) answer_under_lease(std::move(pending));
+  if (!pending_.empty() && needs_sync_mark()) store_->sync_mark_at_once(pending_.back().until);
+  auto is_due = [this] { return !pending_.empty() && pending_.front().until <= answerable(); };
+  // One look at the clock does for all that was due before it.
+  const bool may_answer = is_due() && has_lease();
+  while (may_answer && is_due()) {
+    Pending pending = std::move(pending_.front());
+    pending_.pop_front();
+    if (pending.done) answer(std::move(pending));
+  }
+  append_blocked();
+}
+
+void Frontend::answer_under_lease(Pending pending) {
+  if (store_ == nullptr) return pending.done(std::unexpected(closed_because_));
+  has_lease(pending.round) ? answer(std::move(pending)) : unleased_.push_back(std::move(pending));
+}
+
+void Frontend::answer(Pending pending) {
+  if (!pending.ticket || gate_->may_reply(*pending.ticket)) return pending.done({});
+  gate_->hold(*pending.ticket, [done = std::move(pending.done)]() mutable { done({}); });
+}
+
+void Frontend::close(const Error& reason) {
+  if (store_ == nullptr) return;
+  store_ = nullptr;
+  if (gate_ != nullptr) gate_->end_parts();
+  gate_ = nullptr;
+  guard_ = nullptr;
+  closed_because_ = reason;
+  unvouched_.clear();
+  for (Reading& reading : std::exchange(reading_, {})) {
+    std::visit([&](auto& done) { done(std::unexpected(reason)); }, reading.done);
+  }
+  for (Blocked& blocked : std::exchange(blocked_, {})) {
+    blocked.change.done(std::unexpected(reason));
+    for (Callback<Status>& read : blocked.readers) read(std::unexpected(reason));
+  }
+  for (Pending& pending : std::exchange(unleased_, {})) pending.done(std::unexpected(reason));
+  for (Pending& pending : std::exchange(pending_, {})) {
+    if (pending.done) pending.done(std::unexpected(reason));
+  }
+}
+
+}  // namespace tidemark::source

@@ -1,0 +1,98 @@
+// A source shard's reads and writes: puts each in journal order, and answers it once it is
+// durable, a takeover would find it, no other node can have the shard, and no cut holds it.
+// Loop thread only.
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+#include <memory>
+#include <variant>
+
+#include "nbd/backend.h"
+#include "store/store.h"
+#include "takeover/guard.h"
+#include "takeover/switched_gate.h"
+
+namespace tidemark::source {
+
+class Frontend : public std::enable_shared_from_this<Frontend> {
+ public:
+  // Without a gate and a guard, only the store is waited for.
+  Frontend(store::Store& store, takeover::SwitchedGate* gate, takeover::Guard* guard = nullptr)
+      : store_(&store), gate_(gate), guard_(guard) {}
+
+  // The export may outlive those three, if close() was called before they went.
+  std::shared_ptr<nbd::Export> open(VolumeId volume);
+  // The exports of `volume` that are open now read and change nothing more.
+  void withdraw(VolumeId volume);
+  // Call when the store's marks or the guard's have moved.
+  void on_store_progress();
+  // Fails every request that is not answered yet, and all later ones.
+  void close(const Error& reason);
+
+ private:
+  class Volume;
+
+  // A write, or zeroes if `data` is empty.
+  struct Change {
+    Extent extent;
+    ByteView data;
+    Callback<Status> done;
+    bool is_lent = false;     // `data` lasts as long as `done`, so it goes in a record at a time.
+    bool has_begun = false;   // The store's prepared records are this one's.
+    bool has_sequel = false;  // The next one is of the same request.
+  };
+  struct Blocked {
+    Change change;
+    std::unique_ptr<Bytes> copy;            // What change.data points into, unless that is lent.
+    std::vector<Callback<Status>> readers;  // Told when it is journaled, or refused.
+  };
+  struct Reading {
+    Extent extent;
+    std::variant<Callback<Result<Bytes>>, Callback<Result<std::vector<Extent>>>> done;
+  };
+  struct Pending {
+    Lsn until{};
+    Extent extent;  // Of a write; else empty.
+    std::optional<cut::Ticket> ticket;
+    Callback<Status> done;  // Empty for a write of which more is to come.
+    mirror::Round round{};  // Of a flush.
+  };
+
+  void when_unblocked(const Extent& extent, auto read);
+  void change(Change change);
+  void as_one(Callback<> changes);
+  void append_blocked();
+  bool try_append(Change& change);
+  bool prepare(Change& change, ByteView part);
+  template <typename T>
+  Callback<Result<T>> when_showable(const Extent& extent, Callback<Result<T>> done);
+  void await_showable(const Extent& extent, Callback<Status> done);
+  std::optional<cut::Ticket> sequence();
+  bool needs_sync_mark() const;
+  Lsn answerable() const;
+  bool has_lease(mirror::Round round = {}) {
+    return guard_ == nullptr || guard_->check_lease(round);
+  }
+  mirror::Round begin_round() {
+    return guard_ != nullptr ? guard_->begin_round() : mirror::Round{};
+  }
+  void show_what_is_vouched_for();
+  void answer_under_lease(Pending pending);
+  void answer(Pending pending);
+
+  store::Store* store_;  // Null once closed.
+  takeover::SwitchedGate* gate_;
+  takeover::Guard* guard_;
+  Error closed_because_;
+  bool is_gathering_ = false;                      // Inside as_one().
+  std::map<VolumeId, std::uint64_t> withdrawals_;  // How many there have been.
+  std::list<Reading> reading_;                     // Until they are vouched for.
+  std::map<mirror::Round, Callback<>> unvouched_;  // Of those: read, but no neighbour has answered.
+  std::deque<Blocked> blocked_;    // Waiting for room, or for a turn. The NBD server bounds them.
+  std::deque<Pending> pending_;    // In journal order.
+  std::vector<Pending> unleased_;  // They wait only for the lease.
+};
+
+}  // namespace tidemark::source

@@ -1,0 +1,82 @@
+// An owner's part in a handover; see takeover/handover.h.
+#include "group/placement.h"
+#include "source/primary.h"
+#include "status/problem_code.h"
+
+namespace tidemark::source {
+namespace {
+constexpr Nanos kLongestLagToMove = 2s;  // Writes pause until the standby has committed the last.
+}
+
+mirror::proto::HeirTerms Primary::heir_terms() const {
+  if (heir_.empty()) return {};
+  mirror::proto::HeirTerms heir_terms = layout_sums_;
+  heir_terms.set_heir(heir_);
+  heir_terms.set_bar(bar_());
+  // Before the rejoin it asks for no title at a start, so only the word would tell it of an heir.
+  heir_terms.set_bar_ends_with_rejoin(heir_terms.bar() == takeover::kBarUntilRejoin &&
+                                      !site_->config().failover.start_unconfirmed);
+  return heir_terms;
+}
+
+std::unique_ptr<takeover::Title> Primary::ask_for_title(Callback<> on_clear) {
+  if (std::exchange(is_just_promoted_, false)) return nullptr;
+  if (heir_.empty() || (site_->interim().feeds_second_copies() && !has_bequeathed_)) return nullptr;
+  const config::Config& config = site_->config();
+  const group::Placement placement(config, terms_.epoch, config.shards.at(terms_.shard));
+  // Nobody has heard of a write to a shard that is cleared on a blank disk. Its local copy holds
+  // nothing until it serves, so it is enough that this knows no other owner.
+  const bool is_new = store_.head() == Lsn{} && start_check_->has_started_unheard();
+  return std::make_unique<takeover::Title>(
+      env_,
+      takeover::Title::Question{terms_.shard, terms_.epoch, heir_, placement.standby_copies(),
+                                is_new},
+      takeover::Title::Events{
+          [this] { return site_->station().has_operators_word(); }, std::move(on_clear),
+          [this](const wire::Epoch& later) { events_.on_higher_epoch(later); }});
+}
+
+std::string Primary::obstacle_to_handover() const {
+  if (heir_.empty()) return "it has no local copy";
+  if (std::string bar = bar_(); !bar.empty()) return bar;
+  if (!guard_->etcd_problem().empty()) return "etcd failed: " + guard_->etcd_problem();
+  if (!sender_ || !local_feed_) return "its volumes are changing";
+  if (const std::string why = local_feed_->why_not_current(); !why.empty()) {
+    return "its local copy is not current: " + why;
+  }
+  if (local_feed_->is_unwell()) return heir_ + " is starved, or its disk is slow or full";
+  const ship::SenderStatus standby = sender_->status();
+  if (!standby.is_connected) return "it does not reach the standby";
+  if (standby.newest) return "the standby's whole image waits for a shard that is left behind";
+  if (standby.is_outsider) return "the standby's commits leave it out";
+  if (standby.lag && *standby.lag <= kLongestLagToMove) return "";
+  return fmt::format("the standby is more than {} s behind", kLongestLagToMove / 1s);
+}
+
+void Primary::hand_over(Callback<> on_sealed) {
+  is_handing_over_ = true;
+  seal(mirror::ShardKey::MOVE,
+       {fmt::format("shard {} is being handed over", terms_.shard), ESHUTDOWN},
+       lifetime_.guard([this, on_sealed = std::move(on_sealed)]() mutable {
+         set_present(false);
+         on_sealed();
+       }));
+}
+
+void Primary::describe_handover(admin::proto::ShardStatus& status) const {
+  if (guard_ && !guard_->title_problem().empty()) {
+    status::set_problem(status, {status::Code::kNeedsConfirm, guard_->title_problem()});
+  }
+  // The leader speaks for one that it stands in for.
+  if (heir_.empty() || !is_present()) return;
+  if (is_paused_) site_->interim().describe_local_copy(terms_.shard, "nothing feeds it", status);
+  status.mutable_local_copy()->set_is_handing_over(is_handing_over_);
+  if (!frontend_) return;
+  status.mutable_local_copy()->set_obstacle(obstacle_to_handover());
+  const std::string rest =
+      takeover::why_handovers_rest(wire::last_move(terms_.epoch, terms_.shard), env_.clock.wall());
+  status.mutable_local_copy()->set_obstacle_after_a_loss(
+      rest.empty() ? guard_->obstacle_after_a_loss() : rest);
+}
+
+}  // namespace tidemark::source

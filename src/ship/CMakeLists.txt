@@ -1,3 +1,0 @@
-tidemark_subsystem(USES tm_backlog tm_compare tm_cut tm_pace tm_site tm_refer tm_store tm_wire
-                   PkgConfig::zstd OpenSSL::Crypto
-                   TESTS_USE tm_fake)

@@ -1,0 +1,574 @@
+#include "store/applier.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <numeric>
+
+#include "base/check.h"
+#include "base/rules.h"
+#include "env/faults.h"
+#include "store/copying.h"
+#include "store/displaced.h"
+#include "store/staged_image.h"
+
+namespace tidemark::store {
+namespace {
+
+constexpr std::ptrdiff_t kBatchRecords = 8192;  // Zeroes take little journal, and as much time.
+constexpr std::size_t kMostLayers = 16;  // Beyond these, records wait for the oldest to drain.
+// Ahead of the device. A checkpoint waits for them, and the journal's room for that.
+constexpr std::uint64_t kMostDirtyBytes = 8 * kMiB;
+constexpr std::uint64_t kLongestRunBytes = 24 * kMiB;
+constexpr Nanos kRush = 1s;
+constexpr Nanos kPastCacheTime = 10s;  // After the disk was last behind.
+// A step waits for the device a few times with little in its queue, so it should be long. But
+// records and reads wait for it.
+constexpr Nanos kDrainStepTime = 200ms;
+constexpr std::uint64_t kMostDrainBytes = 32 * kMiB;
+constexpr std::uint64_t kMostShownBytes = 16 * kMiB;  // An observer reads no further ahead.
+constexpr Nanos kRetryPause = 100ms;
+
+std::vector<Record> widened(std::span<const Record> exact, ApplyObserver::Rounding rounding,
+                            const Volumes& volumes) {
+  using enum ApplyObserver::Rounding;
+  std::vector<Record> records(exact.begin(), exact.end());
+  for (Record& record : records) {
+    Extent& extent = record.extent;
+    if (record.kind == RecordKind::kNote || extent.length == 0) continue;
+    extent = volumes.held_part(extent);
+    if (extent.length == 0) record.kind = RecordKind::kNote;
+    if (extent.length == 0 || rounding == kExact) continue;
+    extent = whole_cells(extent);
+    if (rounding != kBlocks) continue;
+    extent = whole_blocks(extent, std::max(extent.end(), volumes.size(extent.volume).value_or(0)));
+  }
+  return records;
+}
+
+// Removes each observer from the list once it has seen the records, so none sees them twice.
+Status show(std::vector<std::shared_ptr<ApplyObserver>>& observers, Image& image,
+            const Volumes& volumes, std::span<const Record> exact) {
+  for (; !observers.empty(); observers.erase(observers.begin())) {
+    ApplyObserver& observer = *observers.front();
+    TRY(as_passing(observer.before_apply(image, widened(exact, observer.rounding(), volumes))));
+  }
+  return {};
+}
+
+// Older layers forget first, so that a reader never meets their content.
+Status apply_under(const Stagings& layers, Volumes& volumes, std::span<const Change> exact,
+                   Route route) {
+  if (layers.empty()) return volumes.apply(exact, route);
+  CutCells cut;
+  const std::shared_ptr<Image> staged = staged_over(nullptr, layers);
+  TRY(cut.look_under(exact, [&](const Extent& cell, std::span<char> out) {
+    return staged->read_marking(cell.volume, cell.offset, out);
+  }));
+  const std::vector<Change> changes = cut.lay_over(exact);
+  TRY(volumes.apply(changes, route));
+  for (const auto& layer : layers) {
+    for (const Change& change : changes) TRY(layer->forget(change.extent));
+  }
+  return {};
+}
+
+}  // namespace
+
+Applier::Applier(env::Env env, Host& host, Journal& journal, std::string folder,
+                 std::shared_ptr<Volumes> volumes, const Stagings& staging,
+                 const pb::Superblock& superblock)
+    : env_(env),
+      host_(host),
+      journal_(journal),
+      folder_(std::move(folder)),
+      volumes_(std::move(volumes)),
+      step_bytes_(std::clamp(journal.ring().capacity() / 16, 2 * kMiB, 4 * kMiB)),
+      applied_(superblock.checkpoint()),
+      scheduled_(applied()),
+      retry_(env.loop.timer([this] { host_.wake(); })),
+      rush_(env.loop.timer([this] { host_.wake(); })),
+      worker_(env.loop, "applier") {
+  for (const auto& layer : staging) {
+    layers_.push_back({layer,
+                       superblock.staging(static_cast<int>(layers_.size())),
+                       {layer->data_bytes(), layer->is_empty()}});
+  }
+  stack_images();
+}
+
+Stagings Applier::stagings() const {
+  Stagings all;
+  for (const Layer& layer : layers_) all.push_back(layer.staging);
+  return all;
+}
+
+std::shared_ptr<Staging> Applier::next_to_drain() const {
+  const auto oldest = std::ranges::find_if(layers_, [](const Layer& layer) {
+    return layer.manifest.is_draining() && !layer.content.is_empty;
+  });
+  return oldest == layers_.end() ? nullptr : oldest->staging;
+}
+
+void Applier::add_layer(bool is_draining) {
+  Layer& layer = layers_.emplace_back();
+  layer.manifest.set_id(env_.loop.random() | 1);
+  layer.manifest.set_is_draining(is_draining);
+  shown_bytes_ = 0;
+  if (!is_draining) *layer.manifest.mutable_before() = applied_;
+  layer.staging = std::make_shared<Staging>(env_.disk, folder_, layer.manifest.id());
+  stack_images();
+}
+
+void Applier::stack_images() {
+  Stagings layers = stagings();
+  newest_ = staged_over(volumes_, layers);
+  if (is_filling()) layers.pop_back();
+  image_ = staged_over(volumes_, layers);
+}
+
+std::uint64_t Applier::staged_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const Layer& layer : layers_) {
+    if (!layer.content.is_empty) bytes += std::max<std::uint64_t>(layer.content.bytes, 1);
+  }
+  return bytes;
+}
+
+std::uint64_t Applier::unshown_bytes() const {
+  const std::uint64_t bytes = is_filling() ? layers_.back().content.bytes : 0;
+  return bytes - std::min<std::uint64_t>(bytes, shown_bytes_);
+}
+
+bool Applier::has_drained() const { return std::ranges::any_of(layers_, &Layer::has_drained); }
+
+bool Applier::is_pressed() const {
+  const Lsn may_leave = std::max({scheduled_, apply_limit_, spill_limit_});
+  return may_leave - journal_.tail() > journal_.ring().capacity() / 4;
+}
+
+void Applier::add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) {
+  CHECK(from >= imaged());
+  watches_.push_back({std::move(observer), from});
+}
+
+void Applier::remove_observer(const std::shared_ptr<ApplyObserver>& observer) {
+  std::erase_if(watches_, [&](const Watch& watch) { return watch.observer == observer; });
+}
+
+void Applier::run_at(Lsn lsn, Callback<Image&> work, Callback<> done) {
+  CHECK(lsn >= scheduled_);
+  jobs_.emplace(lsn, Job{std::move(work), std::move(done)});
+}
+
+void Applier::run_between_steps(Callback<Image&> work, Callback<> done) {
+  worker_.run([work = std::move(work), image = image_]() mutable { work(*image); },
+              std::move(done));
+}
+
+Applier::Observers Applier::observers_before(Lsn end) const {
+  Observers observers;
+  for (const Watch& watch : watches_) {
+    if (watch.from < end) observers.push_back(watch.observer);
+  }
+  return observers;
+}
+
+void Applier::pump() {
+  adopt_spill_limit();
+  worker_.hurry(is_pressed());
+  if (is_running_) return;
+  if (step_) {
+    if (!retry_->is_set()) run_step();
+    return;
+  }
+  const bool is_loaded = !has_staging() || layers_.back().staging->is_loaded();
+  if (is_filling() && apply_limit_ >= scheduled_ && apply_limit_ > filling_from()) {
+    return is_loaded ? start_commit() : start_load(true);
+  }
+  start_jobs();
+  if (!is_loaded) {
+    const bool is_needed = load_failed_at_ && journal_.head() > *load_failed_at_;
+    if (!load_failed_at_ || is_needed) return start_load(is_needed);
+  }
+  const Lsn limit = std::min(apply_limit_, journal_.durable());
+  const bool may_apply = !is_filling() && scheduled_ < limit;
+  if (may_apply && should_divert(limit)) return start_apply(limit, true);
+  if (is_loaded && should_spill()) return start_spill();
+  if (volumes_->fullness() >= 1) return;  // A checkpoint is due.
+  if (is_disk_behind()) {
+    past_cache_until_ = env_.clock.steady() + kPastCacheTime;
+    return;
+  }
+
+  const bool has_slack = limit - std::min(limit, scheduled_) <= journal_.ring().capacity() / 8;
+  const bool is_rushed = rush_->is_set() && layers_.size() < kMostLayers;
+  if (next_to_drain() && !is_rushed && (!may_apply || (is_drains_turn_ && has_slack))) {
+    start_drain();
+  } else if (may_apply) {
+    start_apply(limit, false);
+  }
+}
+
+// Only where records have somewhere else to go. Writeback brings a turn when it has caught up.
+bool Applier::is_disk_behind() const {
+  const std::uint64_t most = std::clamp(journal_.ring().capacity() / 8, kMiB, kMostDirtyBytes);
+  return may_divert_ && volumes_->tally().dirty_bytes >= most;
+}
+
+bool Applier::has_layer_to_divert_to() const {
+  return layers_.size() < kMostLayers || !layers_.back().has_drained();
+}
+
+// Freeing a fragmented range takes seconds, which the journal would have to last. Staged, it drains
+// in slices between later records.
+bool Applier::zeroes_too_much(Lsn from, Lsn to) const {
+  const auto add_zeroes = [](std::uint64_t sum, const Record& record) {
+    return sum + (record.kind == RecordKind::kZero ? record.extent.length : 0);
+  };
+  return std::accumulate(journal_.record_after(from), journal_.record_after(to), std::uint64_t{0},
+                         add_zeroes) > kMostZeroedInStep &&
+         rule_holds("trim-in-slices");
+}
+
+bool Applier::should_divert(Lsn limit) {
+  if (!may_divert_ || env_.clock.steady() < diverts_from_) return false;
+  if (!has_layer_to_divert_to()) return false;
+  if (limit - scheduled_ > journal_.ring().capacity() / 4 &&
+      rule_holds("stage-what-the-volumes-cannot-take")) {
+    rush_->set(kRush);
+  }
+  return rush_->is_set();
+}
+
+void Applier::adopt_spill_limit() {
+  if (awaited_spill_ > journal_.durable()) return;
+  spill_limit_ = offered_spill_ <= journal_.durable() ? offered_spill_ : awaited_spill_;
+  awaited_spill_ = offered_spill_;
+}
+
+bool Applier::should_spill() const {
+  if (spill_limit_ <= scheduled_ || apply_limit_ > scheduled_) return false;
+  const std::uint64_t waiting = journal_.head() - scheduled_;
+  const std::uint64_t capacity = journal_.ring().capacity();
+  return is_filling() ? waiting > capacity / 4
+                      : waiting > capacity / 2 && layers_.size() < kMostLayers;
+}
+
+void Applier::start_jobs() {
+  while (!jobs_.empty() && jobs_.begin()->first == scheduled_) {
+    Job job = std::move(jobs_.extract(jobs_.begin()).mapped());
+    run_between_steps(std::move(job.work), std::move(job.done));
+  }
+}
+
+std::shared_ptr<Batch> Applier::schedule_batch(Lsn limit, std::uint64_t bytes) {
+  if (!jobs_.empty()) limit = std::min(limit, jobs_.begin()->first);
+  for (const Watch& watch : watches_) {
+    if (watch.from > scheduled_) limit = std::min(limit, watch.from);
+  }
+  if (const auto first = journal_.record_after(scheduled_);
+      journal_.records().end() - first > kBatchRecords) {
+    limit = std::min(limit, first[kBatchRecords].begin);
+  }
+  const auto from = journal_.boundary_at(scheduled_);
+  const auto to = journal_.boundary_at(journal_.boundary_within(scheduled_, limit, bytes));
+  CHECK(from && to);
+  scheduled_ = to->lsn;
+  std::vector<Lsn> emptied;
+  for (const Record& record :
+       std::ranges::subrange(journal_.record_after(from->lsn), journal_.record_after(to->lsn))) {
+    if (record.extent.length == 0) emptied.push_back(record.begin);
+  }
+  return std::make_shared<Batch>(*from, *to, std::move(emptied));
+}
+
+// A copy or a restore writes such runs. Each step waits for the device several times, whatever its
+// length, and the cache would only slow them down. See journal/decisions/moving.md.
+std::uint64_t Applier::long_run_bytes(Lsn limit, std::uint64_t least) const {
+  const std::uint64_t most = std::min(journal_.ring().capacity() / 8, kLongestRunBytes);
+  if (std::min(most, limit - scheduled_) < least) return 0;
+  Extent last{};
+  Extent last_large{};  // Live writes come between those of a copy.
+  std::uint64_t scattered = 0;
+  Lsn end = scheduled_;
+  for (auto record = journal_.record_after(end);
+       end < limit && end - scheduled_ < most && scattered < step_bytes_; ++record) {
+    end = record->end;
+    if (record->kind == RecordKind::kNote) continue;
+    const Extent& extent = record->extent;
+    const auto follows = [&](const Extent& earlier) {
+      return earlier.volume == extent.volume && earlier.end() == extent.offset;
+    };
+    if (!follows(last) && !follows(last_large)) scattered += end - record->begin;
+    if (follows(last_large) || extent.length >= kMaxRecordPayload / 2) last_large = extent;
+    last = extent;
+  }
+  const std::uint64_t bytes = end - scheduled_;
+  return bytes - scattered >= std::max(least, scattered) ? bytes : 0;
+}
+
+Lsn Applier::wanted_in_memory_from() const {
+  const bool fits = journal_.durable() - applied() <= kMostCopyBytesInMemory;
+  return is_copying() && fits ? applied() : Lsn{UINT64_MAX};
+}
+
+void Applier::end_copying() {
+  worker_.run([this] { Bytes().swap(room_for_runs_); }, [this] { host_.wake(); });
+}
+
+void Applier::start_apply(Lsn limit, bool diverts) {
+  const Lsn from = scheduled_;
+  const bool was_behind = env_.clock.steady() < past_cache_until_;
+  // It must not wait until the journal is pressed: by then the records have left memory.
+  const std::uint64_t least_run = was_behind || is_pressed() ? step_bytes_ : 2 * step_bytes_;
+  const std::uint64_t run = long_run_bytes(limit, is_copying() ? kMaxRecordPayload : least_run);
+  if (run >= step_bytes_ / 2) copying_->set(kRush);
+  const std::shared_ptr<Batch> batch = schedule_batch(limit, std::max(run, step_bytes_));
+  diverts = diverts || (has_layer_to_divert_to() && zeroes_too_much(from, scheduled_));
+  if (diverts && (!has_staging() || layers_.back().has_drained())) add_layer(true);
+  const auto is_staged = std::make_shared<bool>();
+  is_drains_turn_ = true;
+  const Route route = was_behind || run != 0 ? Route::kPastCache : Route::kByCache;
+  // Staging that is not needed takes at most half of what the disk can spare.
+  const std::uint64_t least_free = 2 * journal_.ring().capacity() + staged_bytes() + step_bytes_;
+  start({.work = [=, this, displaced = DisplacedByBatch(env_.disk, folder_)](
+                     const Stagings& layers, Image& image) mutable -> Status {
+           // A layer that stayed empty may be gone by the time of another try.
+           const bool tries = std::exchange(diverts, false);
+           if (run != 0) room_for_runs_.reserve(kLongestRunBytes + kMiB);
+           TRY(batch->load(journal_.ring(), run != 0 ? std::move(room_for_runs_) : Bytes()));
+           TRY(show(step_->observers, image, *volumes_, batch->records()));
+           TRY(displaced.keep(*batch, *volumes_, layers));
+           *is_staged = tries && env_.disk.free_bytes(folder_).value_or(0) >= least_free &&
+                        layers.back()->stage(batch->changes());
+           if (!*is_staged) TRY(apply_under(layers, *volumes_, batch->changes(), route));
+           if (Bytes room = batch->shrink(); run != 0) room_for_runs_ = std::move(room);
+           return {};
+         },
+         .on_success =
+             [=, this] {
+               batch->advance(applied_);
+               if (!diverts || *is_staged) return;
+               rush_->cancel();
+               diverts_from_ = env_.clock.steady() + kRush;
+             },
+         .space_needed = scheduled_ - applied(),
+         .observers = observers_before(scheduled_)});
+}
+
+void Applier::start_spill() {
+  if (!is_filling()) add_layer(false);
+  if (layers_.size() > 1) rush_->set(kRush);
+  const std::shared_ptr<Batch> batch = schedule_batch(spill_limit_, step_bytes_);
+  const std::uint64_t bytes = scheduled_ - applied();
+  start({.work = [this, batch, bytes, displaced = DisplacedByBatch(env_.disk, folder_)](
+                     const Stagings& layers, Image&) mutable -> Status {
+           // The reserve lets all that the journal holds be applied after a promotion.
+           const std::uint64_t needed = bytes + journal_.ring().capacity();
+           const auto free = env_.disk.free_bytes(folder_);
+           TRY(free);
+           if (*free < needed) {
+             step_->space_needed = needed - *free;
+             const auto filling = layers.end() - 1;
+             const auto older =
+                 std::find_if_not(layers.begin(), filling, std::mem_fn(&Staging::is_empty));
+             if (older != filling && volumes_->fullness() < 1 &&
+                 rule_holds("drain-for-a-spill-that-waits")) {
+               TRY((*older)->drain_some(*volumes_, step_bytes_));
+             }
+             return std::unexpected(Error{"the disk has no room for staging", ENOSPC});
+           }
+           TRY(batch->load(journal_.ring()));
+           TRY(displaced.keep(*batch, *volumes_, layers));
+           TRY(layers.back()->stage(batch->changes()));
+           batch->shrink();
+           return {};
+         },
+         .on_success = [this, batch] { batch->advance(applied_); },
+         .space_needed = bytes});
+}
+
+// Staging that cannot be loaded stops the store only once a commit or new records need it. Until
+// then a promotion may drop it.
+void Applier::start_load(bool is_needed) {
+  const auto failure = std::make_shared<std::optional<Error>>();
+  start({.work = [staging = layers_.back().staging, is_needed, failure](const Stagings&,
+                                                                        Image&) -> Status {
+           Status loaded = staging->load_some();
+           if (loaded || env::is_shortage(loaded.error()) || is_needed) return loaded;
+           *failure = loaded.error();
+           return {};
+         },
+         .on_success =
+             [this, failure] {
+               if (!*failure) return;
+               load_failed_at_ = journal_.head();
+               is_index_damaged_ = (*failure)->code == 0 || (*failure)->code == ENOENT;
+             },
+         .space_needed = step_bytes_});
+}
+
+// The image takes all that is staged at once, so this is when observers see it.
+void Applier::start_commit() {
+  start({.work = [this, staging = layers_.back().staging, begin = filling_from(), end = scheduled_,
+                  shown = VolumeOffset{}](const Stagings&, Image& image) mutable -> Status {
+           for (Observers& observers = step_->observers; !observers.empty();) {
+             const auto entries = staging->list(shown);
+             TRY(entries);
+             if (entries->empty()) break;
+             std::vector<Record> records;
+             for (std::uint64_t bytes = 0; const StagedEntry& entry : *entries) {
+               bytes += entry.extent().length;
+               if (bytes > kMostShownBytes && !records.empty()) break;
+               const auto kind = entry.staged.is_zero() ? RecordKind::kZero : RecordKind::kWrite;
+               records.push_back({begin, end, kind, entry.extent()});
+             }
+             // After a failure, those that come first see this slice again.
+             Observers waiting = observers;
+             TRY(show(waiting, image, *volumes_, records));
+             shown = (*entries)[records.size() - 1].end();
+             for (const Record& record : records) {
+               if (record.kind == RecordKind::kWrite) shown_bytes_ += record.extent.length;
+             }
+           }
+           return {};
+         },
+         .on_success =
+             [this] {
+               layers_.back().manifest.set_is_draining(true);
+               layers_.back().manifest.clear_before();
+               stack_images();
+             },
+         .space_needed = step_bytes_,
+         .observers = observers_before(scheduled_)});
+}
+
+void Applier::start_drain() {
+  is_drains_turn_ = false;
+  auto work = [this, staging = next_to_drain(), most = drain_bytes_](const Stagings&, Image&) {
+    // Only a whole step gives space back.
+    const std::uint64_t spare = env_.disk.free_bytes(folder_).value_or(0) / 4;
+    return staging->drain_some(*volumes_, std::clamp(spare, step_bytes_, most));
+  };
+  auto size_the_next = [this, began = env_.clock.steady()] {
+    const Nanos took = env_.clock.steady() - began;
+    if (took < kDrainStepTime) drain_bytes_ *= 2;
+    if (took > 2 * kDrainStepTime) drain_bytes_ /= 2;
+    const std::uint64_t most = std::min(journal_.ring().capacity() / 2, kMostDrainBytes);
+    drain_bytes_ = std::max(std::min(drain_bytes_, most), step_bytes_);
+  };
+  start({.work = std::move(work), .on_success = size_the_next, .space_needed = step_bytes_});
+}
+
+void Applier::start(Step step) {
+  step_ = std::make_unique<Step>(std::move(step));
+  run_step();
+}
+
+void Applier::run_step() {
+  std::erase_if(step_->observers, [&](const auto& observer) {
+    return std::ranges::count(watches_, observer, &Watch::observer) == 0;
+  });
+  is_running_ = true;
+  worker_.compute(
+      [&step = *step_, layers = stagings(), image = image_] {
+        Status status = step.work(layers, *image);
+        for (const auto& layer : layers) {
+          step.contents[layer.get()] = {layer->data_bytes(), layer->is_empty()};
+        }
+        return status;
+      },
+      [this](const Status& status) { finish_step(status); });
+}
+
+void Applier::finish_step(const Status& status) {
+  if (host_.is_halted()) return;
+  is_running_ = false;
+  for (Layer& layer : layers_) {
+    const Content now = step_->contents[layer.staging.get()];
+    if (layer.manifest.is_draining() && now.bytes < layer.content.bytes) {
+      drained_bytes_ += layer.content.bytes - now.bytes;
+    }
+    layer.content = now;
+  }
+  const int code = status ? 0 : status.error().code;
+  space_wanted_ = code == ENOSPC ? step_->space_needed : 0;
+  if (status) {
+    std::exchange(step_, nullptr)->on_success();
+  } else if (env::is_shortage(status.error()) || code == EAGAIN) {
+    host_.note_delay(status.error());
+    retry_->set(kRetryPause);
+  } else {
+    host_.halt(status.error());
+  }
+  host_.wake();
+}
+
+void Applier::take_snapshot(const pb::IntentPlace& durable, Callback<Result<Snapshot>> done) {
+  CHECK(!is_running_);
+  drained_bytes_ = 0;
+  Observers observers;
+  for (const Watch& watch : watches_) observers.push_back(watch.observer);
+  Snapshot snapshot{applied_};
+  for (const Layer& layer : layers_) {
+    if (layer.has_drained()) {
+      snapshot.drained.push_back(layer.staging);
+    } else {
+      snapshot.layers.push_back({layer.staging, layer.manifest});
+    }
+  }
+  worker_.compute(
+      [this, durable, observers = std::move(observers),
+       snapshot = std::move(snapshot)]() mutable -> Result<Snapshot> {
+        TRY(volumes_->write_pieces());
+        for (const auto& observer : observers) {
+          TRY(as_passing(observer->before_checkpoint(Lsn{snapshot.point.lsn()})));
+        }
+        for (Snapshot::Layer& layer : snapshot.layers) {
+          auto taken = layer.staging->snapshot();
+          TRY(taken);
+          *layer.manifest.mutable_index() = taken->index;
+          layer.taken = std::move(*taken);
+        }
+        snapshot.volumes = volumes_->take_snapshot(durable);
+        return std::move(snapshot);
+      },
+      std::move(done));
+}
+
+void Applier::forget_drained(const Stagings& drained) {
+  std::erase_if(
+      layers_, [&](const Layer& layer) { return std::ranges::count(drained, layer.staging) != 0; });
+  stack_images();
+}
+
+std::optional<pb::Point> Applier::droppable_from() const {
+  return is_filling() ? std::optional(layers_.back().manifest.before()) : std::nullopt;
+}
+
+std::shared_ptr<Staging> Applier::drop_filling() {
+  CHECK(is_filling() && !is_running_);
+  step_.reset();
+  space_wanted_ = 0;
+  applied_ = layers_.back().manifest.before();
+  scheduled_ = applied();
+  load_failed_at_.reset();
+  std::shared_ptr<Staging> dropped = std::move(layers_.back().staging);
+  layers_.pop_back();
+  stack_images();
+  return dropped;
+}
+
+void Applier::truncate(Lsn lsn) {
+  may_divert_ = false;
+  rush_->cancel();
+  for (Lsn* mark : {&apply_limit_, &offered_spill_, &awaited_spill_, &spill_limit_}) {
+    *mark = std::min(*mark, lsn);
+  }
+  for (Watch& watch : watches_) watch.from = std::min(watch.from, lsn);
+  for (auto late = jobs_.upper_bound(lsn); late != jobs_.end(); late = jobs_.upper_bound(lsn)) {
+    jobs_.emplace(lsn, std::move(jobs_.extract(late).mapped()));
+  }
+}
+
+}  // namespace tidemark::store

@@ -1,0 +1,1 @@
+tidemark_subsystem(USES tm_config tm_ship TESTS_USE tm_fake)
