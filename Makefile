@@ -51,12 +51,13 @@ test-unit: everything
 	ctest --test-dir $(BUILD) --parallel $(CORES) --timeout $(UNIT_SECONDS) --output-on-failure \
 	  --no-tests=error
 
-# For tests/upgrade/test_released.py, which says so if this has failed.
+# For tests/upgrade, which say so if this has failed.
+RELEASES = 0.1.0:9aac231 format-2:493d7fa 0.2.0:5491986c 0.2.1:7dbe6635
 released: configured
-	-test -x $(BUILD)/release-0.1.0/bin/tidemark || tools/build-release 9aac231 $(BUILD)/release-0.1.0
-	-test -x $(BUILD)/release-format-2/bin/tidemark || \
-	  tools/build-release 493d7fa $(BUILD)/release-format-2
-	-test -x $(BUILD)/release-0.2.0/bin/tidemark || tools/build-release 5491986c $(BUILD)/release-0.2.0
+	-for release in $(RELEASES); do \
+	  folder=$(BUILD)/release-$${release%:*}; \
+	  test -x $$folder/bin/tidemark || tools/build-release $${release#*:} $$folder; \
+	done
 
 PYTEST = $(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
   /usr/bin/python3 -B -m pytest --numprocesses $(LABS)
