@@ -45,9 +45,15 @@ View Lookout::look(Viewer viewer) {
     renewed_.wait_for(lock, kPatience, [this] { return !is_wanted_ || is_closed_; });
     wanted_at_ = env_.clock.boot();
   }
+  // The last view may be from before a freeze, and a lease have run out since.
+  const auto holding = knows_what_is_served(lock) ? std::optional(holding_) : std::nullopt;
   const std::shared_ptr<const View> last = view_;
   lock.unlock();
   View view = last->aged_to(env_.clock.boot());
+  for (admin::proto::ShardStatus& shard : *view.own.mutable_shards()) {
+    if (shard.phase() != admin::proto::ShardStatus::SERVING) continue;
+    if (!holding || holding->contains(shard.name())) shard.set_holds_writes(true);
+  }
   // Otherwise series would come and go with the page's readers.
   if (viewer == Viewer::kScraper && !is_permanent_) view.outlook.reset();
   return view;
@@ -60,19 +66,29 @@ Timeline Lookout::timeline() const {
 
 bool Lookout::serves(const std::string& database) {
   std::unique_lock lock(mutex_);
+  return knows_what_is_served(lock) && served_.contains(database);
+}
+
+bool Lookout::knows_what_is_served(std::unique_lock<std::mutex>& lock) {
   if (!is_served_wanted_ && env_.clock.boot() - served_at_ >= kLeastTimeBetweenLooks) {
     is_served_wanted_ = true;
     env_.loop.post(lifetime_.guard([this] { refresh_served(); }));
     renewed_.wait_for(lock, kPatience, [this] { return !is_served_wanted_ || is_closed_; });
   }
-  return served_.contains(database) && env_.clock.boot() - served_at_ < site::kLongestStall;
+  return env_.clock.boot() - served_at_ < site::kLongestStall;
 }
 
 void Lookout::refresh_served() {
   const auto view = own_view();
   std::set<std::string> served = status::databases_served_by(config_, view->own);
+  std::set<std::string> holding;
+  for (const admin::proto::ShardStatus& shard : view->own.shards()) {
+    if (shard.phase() != admin::proto::ShardStatus::SERVING || shard.holds_writes())
+      holding.insert(shard.name());
+  }
   const std::scoped_lock lock(mutex_);
   served_.swap(served);
+  holding_.swap(holding);
   served_at_ = view->own_at;
   is_served_wanted_ = false;
   renewed_.notify_all();

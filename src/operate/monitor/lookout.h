@@ -29,6 +29,7 @@ class Lookout {
  private:
   std::shared_ptr<View> own_view() const;
   void refresh();
+  bool knows_what_is_served(std::unique_lock<std::mutex>& lock);
   void refresh_served();
   bool should_survey();
   void on_answers();
@@ -48,6 +49,7 @@ class Lookout {
   bool is_wanted_ = false;
   bool is_closed_ = false;
   std::set<std::string> served_;
+  std::set<std::string> holding_;  // Shards.
   Nanos served_at_{};
   bool is_served_wanted_ = false;
 

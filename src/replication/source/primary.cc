@@ -401,7 +401,7 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
   if (frontend_) status.set_exposure(guard_->exposure());
   if (frontend_) status.set_is_mirrored(guard_->is_mirrored());
   if (guard_) status.set_sickness(guard_->sickness());
-  if (frontend_) status.set_holds_writes(!guard_->takes_writes());
+  if (frontend_) status.set_holds_writes(!guard_->takes_writes() || !guard_->check_lease());
   if (sender_) {
     describe_shipping(sender_->status(), status);
     site_->interim().correct(status);

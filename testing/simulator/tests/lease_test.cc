@@ -67,6 +67,13 @@ TEST_F(Lease, RunsOutDuringASuspend) {
   EXPECT_EQ(ask(), 0);
 }
 
+TEST_F(Lease, IsWhatAWokenHostsStatusGoesBy) {
+  start(2);
+  cut_off();
+  suspend(mirror::kLeaseOutwait);
+  EXPECT_TRUE(first_shard_of(*cluster_, "east-0").holds_writes());
+}
+
 TEST_F(Lease, HoldsUpNothingThroughAnEverydayStallOrTheLossOfANeighbourAndEtcd) {
   start(2);
   for (int round = 0; round < 10; ++round) {
