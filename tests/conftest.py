@@ -8,6 +8,8 @@ import pytest
 from deployment import Deployment
 from harness import Lab
 
+pytest_plugins = ["harness.pool"]
+
 LABS = pytest.StashKey[list[Lab]]()
 
 
@@ -34,15 +36,6 @@ def group() -> Iterator[Deployment]:
     """A group for `tidemark init` to make."""
     with closing(Deployment()) as deployment:
         yield deployment
-
-
-def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
-    """A guest takes minutes, and a worker takes tests in a row. So guests go early and apart."""
-    guests = [item for item in items if "guest" in item.fixturenames]
-    step = 2 * len(items) // (3 * len(guests) + 1)
-    items[:] = [item for item in items if item not in guests]
-    for index, item in enumerate(guests):
-        items.insert(index * step, item)
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -1,6 +1,7 @@
 """A lab in a folder of its own. Keyword arguments become options, as in programs.words."""
 
 import json
+import re
 import shutil
 import subprocess
 import tempfile
@@ -154,7 +155,15 @@ class Lab:
         return run(*self._workload("load", site, options), check=check)
 
     def start_load(self, site: str = "east", **options: object) -> subprocess.Popen[bytes]:
-        return self.spawn("load", *self._workload("load", site, options))
+        """Returns once it has connected, since a fault before that would end it."""
+        load = self.spawn("load", *self._workload("load", site, options))
+
+        def is_connected() -> bool:
+            exports = json.loads(self.tidemark("exports", site=site, json=True).stdout)
+            return all(export["in_use"] is not False for export in exports
+                       if re.fullmatch(r"db\d+\.(log|data)", export["volume"]))
+        wait_until(lambda: load.poll() is not None or is_connected(), "the load to connect")
+        return load
 
     def check(self, site: str = "west", check: bool = True, may_withhold: bool = False,
               **options: object) -> Finished:
