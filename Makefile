@@ -13,14 +13,16 @@
 
 BUILD ?= build
 export CORES ?= $(shell nproc)
-# A lab is a dozen processes, so end-to-end tests get four cores each.
-LABS ?= $(shell echo $$(( ($(CORES) + 3) / 4 )))
+# How many labs run at once: of tests that have four cores of their own, and of the others.
+LABS_APART ?= $(shell echo $$(( $(CORES) < 4 ? 1 : $(CORES) / 4 )))
+LABS ?= $(shell echo $$(( $(CORES) < 3 ? 1 : ($(CORES) - 1) * 3 / 4 )))
 FUZZ_SECONDS ?= 20
 UNIT_SECONDS ?= 600
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env=ASAN_OPTIONS,UBSAN_OPTIONS,TSAN_OPTIONS)
 COMPILE = cmake --build $(BUILD) --parallel $(CORES)
 
 .PHONY: programs everything configured released demo package test test-unit test-system \
+        test-labs-apart test-labs-together \
         test-races test-memory test-known-bugs lint sanitize sanitize-address sanitize-thread \
         fuzz clean
 .NOTPARALLEL:
@@ -59,18 +61,27 @@ released: configured
 	  test -x $$folder/bin/tidemark || tools/build-release $${release#*:} $$folder; \
 	done
 
-PYTEST = $(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
-  /usr/bin/python3 -B -m pytest --numprocesses $(LABS)
-# The benchmarks load the whole machine, and chaos takes a slow write for a fault. So each runs alone.
+WITH_PROGRAMS = $(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin
+PYTEST = /usr/bin/python3 -B -m pytest
+APART = --numprocesses $(LABS_APART) -m own_cores
+TOGETHER = --numprocesses $(LABS) -m 'not own_cores'
+PICKED = --numprocesses $(LABS_APART) $(PYTEST_ARGS)
+
+ifdef PYTEST_ARGS
 test-system: everything released
 	@tools/install-packages lab package test
-ifdef PYTEST_ARGS
-	$(PYTEST) $(PYTEST_ARGS)
+	$(WITH_PROGRAMS) $(PYTEST) $(PICKED)
 else
-	$(PYTEST) --ignore tests/replication/test_bench.py --ignore tests/replication/test_chaos.py
-	$(PYTEST) tests/replication/test_chaos.py
-	$(PYTEST) tests/replication/test_bench.py
+test-system: test-labs-apart test-labs-together
 endif
+
+test-labs-apart: everything released
+	@tools/install-packages lab package test
+	$(WITH_PROGRAMS) $(PYTEST) $(APART)
+
+test-labs-together: everything released
+	@tools/install-packages lab package test
+	$(WITH_PROGRAMS) $(PYTEST) $(TOGETHER)
 
 # $(call sanitized,SANITIZERS,FOLDERS,OTHER TARGETS) builds and runs those folders' tests.
 SANITIZED = tools/fail-on-sanitizer-reports $(BUILD)/reports
@@ -99,17 +110,23 @@ test-memory:
 	$(SEEDS) --seeds 1..10 --with moves
 	$(SEEDS) --seeds 1..10 --with rollback
 
-# `contained` has no network, so the guests' kernel is fetched first.
+KNOWN_BUGS = $(WITH_PROGRAMS) tests/known_bugs/contained $$((600 + 3600 / $(LABS_APART))) \
+  $(PYTEST) tests/known_bugs -rfExX
+# `contained` has no network, so the guests' kernel is fetched first. Status 5: there is no such test.
 test-known-bugs: everything released
 	@tools/install-packages lab test
 	$(AS_ROOT) tools/debian-kernel build/debian-kernel-6.12 linux-image-6.12-amd64
-	$(AS_ROOT) env TIDEMARK_BIN=$(abspath $(BUILD))/bin \
-	  tests/known_bugs/contained $$((600 + 3600 / $(LABS))) \
-	  /usr/bin/python3 -B -m pytest tests/known_bugs --numprocesses $(LABS) -rfExX $(PYTEST_ARGS)
+ifdef PYTEST_ARGS
+	$(KNOWN_BUGS) $(PICKED)
+else
+	$(KNOWN_BUGS) $(TOGETHER)
+	$(KNOWN_BUGS) $(APART) || test $$? = 5
+endif
 
 lint: everything
 	@tools/install-packages test lint
-	tools/lint $(BUILD)
+	tools/lint
+	tools/tidy $(BUILD)
 
 sanitize: sanitize-address sanitize-thread
 

@@ -2,29 +2,15 @@
 
 import json
 import signal
-import tempfile
-from contextlib import ExitStack, contextmanager
-from pathlib import Path
+from contextlib import contextmanager
 from typing import Any, Iterator
 
 import nbd
 import pytest
 
-from harness import Lab, run, wait_until
-from loop_disks import mount_disk
+from harness import Lab, wait_until
 
 Report = dict[str, Any]
-
-
-@pytest.fixture(autouse=True)
-def labs_on_their_own_ext4(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
-    """A handover rightly waits for a stalled etcd or disk, so no other lab shares the device."""
-    with tempfile.TemporaryDirectory() as memory, ExitStack() as mounts:
-        run("mount", "-t", "tmpfs", "labs", memory)
-        mounts.callback(run, "umount", "--lazy", memory)
-        mount_disk(mounts, folder := Path(memory, "labs"), "ext4", 16 << 30)
-        monkeypatch.setattr(tempfile, "tempdir", str(folder))
-        yield
 
 
 def start(lab: Lab, hosts: int = 3, **options: object) -> None:
