@@ -15,7 +15,7 @@ BUILD ?= build
 export CORES ?= $(shell nproc)
 # How many labs run at once: of tests that have four cores of their own, and of the others.
 LABS_APART ?= $(shell echo $$(( $(CORES) < 4 ? 1 : $(CORES) / 4 )))
-LABS ?= $(shell echo $$(( $(CORES) < 3 ? 1 : ($(CORES) - 1) * 3 / 4 )))
+LABS ?= $(shell echo $$(( $(CORES) < 2 ? 1 : $(CORES) * 5 / 8 )))
 FUZZ_SECONDS ?= 20
 UNIT_SECONDS ?= 600
 AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env=ASAN_OPTIONS,UBSAN_OPTIONS,TSAN_OPTIONS)

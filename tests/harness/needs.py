@@ -13,6 +13,7 @@ NEEDS = {
         "tests/hosts/test_takeover.py",
         "tests/known_bugs/test_open_starts.py",
         "tests/known_bugs/test_stalls.py",
+        "tests/operate/test_package.py::test_installed_programs_run_the_demo",
         "tests/operate/test_watch.py::test_logs_warn_of_an_outage",
         "tests/project/test_lab.py::test_demo",
         "tests/project/test_lab.py::test_link_delays",

@@ -66,8 +66,12 @@ class OneAtATime(LoadScheduling):
             node.shutdown()
 
 
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--record-durations", action="store_true", help=f"update {DURATIONS.name}")
+
+
 def pytest_configure(config: pytest.Config) -> None:
-    if os.environ.get("RECORD_DURATIONS") and not hasattr(config, "workerinput"):
+    if config.getoption("record_durations") and not hasattr(config, "workerinput"):
         config.pluginmanager.register(Recorder())
 
 
