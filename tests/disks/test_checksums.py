@@ -37,7 +37,7 @@ def wait_until_at_rest(lab: Lab) -> None:
     for _ in range(4):
         starts = [struct.pack("<Q", (2 + slot) << 60 | xxh3(start.ljust(BLOCK, b"\0")) >> 4)
                   for start in starts for slot in (0, 1)]
-    superblock = volume.parents[2] / "superblock"
+    superblock = volume.parents[1] / "superblock"
     wait_until(lambda: 2 in map(superblock.read_bytes().count, starts), "a checkpoint")
 
 
@@ -52,7 +52,7 @@ def restart(lab: Lab, while_stopped=lambda: None) -> nbd.NBD:
 
 def test_a_volume_that_went_back_with_its_checksums_is_not_served(lab: Lab) -> None:
     lab.up(**PAIR)
-    shard = lab.volume_file("east-0", SHARD, VOLUME).parents[2]
+    shard = lab.volume_file("east-0", SHARD, VOLUME).parents[1]
     write_at_rest(lab, os.urandom(BLOCK))
     backup = lab.dir / "backup"
     restart(lab, lambda: shutil.copytree(shard, backup, ignore=shutil.ignore_patterns("journal")))
@@ -83,7 +83,7 @@ def test_files_that_are_deleted_or_replaced_while_open_are_put_back(lab: Lab) ->
 
     file.unlink()
     file.write_bytes(b"older")
-    sums = list((file.parents[2] / "checksums").glob("[0-9]*"))
+    sums = list((file.parents[1] / "checksums").glob("[0-9]*"))
     for path in sums:
         path.unlink()
     aside = file.with_name(VOLUME + ".set-aside")

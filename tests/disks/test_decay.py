@@ -19,10 +19,10 @@ def test_the_cache_does_not_hide_it(lab: Lab, finder: str) -> None:
     lab.up(hosts=1, databases=1, standby_nodes=1, volume_size="16MiB")
     path, device = lab.volume_file("west-0", "mbx000", "db000.data"), lab.scratch / "device"
     lab.stop("west-0")
-    shutil.rmtree(path.parents[2])
-    path.parents[2].mkdir()
+    shutil.rmtree(path.parents[1])
+    path.parents[1].mkdir()
     run("mkfs.ext4", "-q", "-b", BLOCK, device, "2G")
-    run("mount", "-o", "loop", device, path.parents[2])
+    run("mount", "-o", "loop", device, path.parents[1])
     try:
         lab.start("west-0")
         lab.connect("east", "db000.data").pwrite(mail := os.urandom(1 << 20), 0)
@@ -45,4 +45,4 @@ def test_the_cache_does_not_hide_it(lab: Lab, finder: str) -> None:
             wait_until(is_sound, "the block to be mended", 30)
     finally:
         lab.kill("west-0")
-        run("umount", "--lazy", path.parents[2])
+        run("umount", "--lazy", path.parents[1])

@@ -41,7 +41,7 @@ def write_to_rest(lab, content):
     write_and_replicate(lab, content)
     push_out_of_journals(lab)
     wait_until_on_disk(lab, content)
-    folders = [path_on(lab, node).parents[2] / "staging" for node in COPIES]
+    folders = [path_on(lab, node).parents[1] / "staging" for node in COPIES]
     wait_until(lambda: not any(folder.exists() and os.listdir(folder) for folder in folders),
                "staging to drain")
 
@@ -159,7 +159,7 @@ def test_a_restore_takes_each_block_from_the_copy_that_has_it(lab, blind):
     lab.stop("east-0")
     lab.wipe("east-0")
     lab.stop(blind)
-    shutil.rmtree(path_on(lab, blind).parents[2] / "checksums")
+    shutil.rmtree(path_on(lab, blind).parents[1] / "checksums")
     flip(lab, blind)
     lab.start(blind)
     lab.wait_for_status("west", bad_blocks=32 * MIB // BLOCK)
@@ -177,7 +177,7 @@ def restore_with_the_good_copy_far_behind(lab, has_checksums):
     lab.wipe("east-0")
     flip(lab, "west-0")
     if not has_checksums:
-        shutil.rmtree(path_on(lab, "west-0").parents[2] / "checksums")
+        shutil.rmtree(path_on(lab, "west-0").parents[1] / "checksums")
     lab.start("west-0", "west-1")
     start_on_an_empty_disk(lab)
     lab.tidemark("restore", site="east", yes=True)
@@ -190,7 +190,7 @@ def test_a_restore_takes_a_block_from_a_copy_at_an_older_cut(lab):
 
 def test_older_blocks_that_no_checksum_vouches_for_are_kept_from_the_marks(lab):
     restore_with_the_good_copy_far_behind(lab, has_checksums=False)
-    kept = path_on(lab, "west-1").parents[2] / "disputed" / f"{VOLUME}.before-marks"
+    kept = path_on(lab, "west-1").parents[1] / "disputed" / f"{VOLUME}.before-marks"
     wait_until(lambda: kept.exists() and kept.read_bytes() == MAIL, "the older blocks to be kept")
     wait_until(lambda: "disputed" in str(lab.status("west")["problems"]), "the status to say so")
     with pytest.raises(nbd.Error, match="Input/output error"):
@@ -201,7 +201,7 @@ def test_a_copy_that_has_lost_its_checksums_still_gives_the_block_that_is_asked_
     up(lab)
     lab.stop("east-0", "west-0", "west-1")
     flip(lab, "east-0")
-    shutil.rmtree(path_on(lab, "west-0").parents[2] / "checksums")
+    shutil.rmtree(path_on(lab, "west-0").parents[1] / "checksums")
     lab.start("west-0", "east-0")
     lab.confirm("east")  # West may have been promoted on west-1, which stays away.
     assert read(lab, "east") == MAIL
@@ -259,7 +259,7 @@ def test_a_small_write_does_not_bless_the_rest_of_a_bad_block(lab, node):
 @pytest.mark.parametrize("swap", ["older", "empty", "older while it runs", "older with checksums"])
 def test_a_swapped_volume_is_rebuilt_and_never_served(lab, node, swap):
     up(lab)
-    shard = path_on(lab, node).parents[2]
+    shard = path_on(lab, node).parents[1]
     old = shutil.copytree(shard, lab.scratch / "old", ignore=shutil.ignore_patterns("staging"))
     newer = os.urandom(len(MAIL))
     write_to_rest(lab, newer)

@@ -62,7 +62,7 @@ def test_salvage_compares_with_the_promoted_site_if_the_backlog_is_lost(lab):
     for _ in range(32):  # The journal wraps.
         client.pwrite(b"x" * (128 << 10), 8 << 20, nbd.CMD_FLAG_FUA)
     lab.kill("east-0")
-    shutil.rmtree(lab.volume_file("east-0", "mbx000", "db000.log").parents[2] / "backlog")
+    shutil.rmtree(lab.volume_file("east-0", "mbx000", "db000.log").parents[1] / "backlog")
     depose_east(lab)
     lab.wait_for_status("east", state="fenced", problems=[])
 

@@ -54,7 +54,7 @@ def test_first_copy_runs_under_writes_and_skips_holes_and_zeroes(lab):
                                    200 * MIB + 512: rng.randbytes(8 * MIB)})
     lab.link("down")
     # Only the operator can say that this is a first start, with the standby out of reach.
-    (lab.volume_file("east-0", "mbx000", VOLUME).parents[2] / "trust-this-disk").touch()
+    (lab.volume_file("east-0", "mbx000", VOLUME).parents[1] / "trust-this-disk").touch()
     lab.start("all")
     lab.wait_for_status("east", serving=True)
     volume = lab.connect("east", VOLUME)
