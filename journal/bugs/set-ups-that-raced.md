@@ -42,3 +42,11 @@ The test asked while they were still arriving. The standby cannot know of those,
 **Cause,** by reading. A copy is in step once it hears of a commit, and stores that up to 200 ms later. The set-up stopped it in between, so its last image was an earlier one, which the plan may rightly take.
 
 **Fix.** The set-up waits until the write is in that copy's file, which follows the storing.
+
+## A host was killed before the load had connected
+
+`test_a_detached_host_joins_again_under_load`, among 24 labs on 12 cores: the load ended with `cannot reach volume db000.data`.
+
+**Cause.** The set-up slept for a second after it started the load. A load that cannot reach a volume at its start gives up. Other set-ups sleep too, or do not wait at all.
+
+**Fix.** `Lab.start_load` returns once every database's volumes have a client.
