@@ -33,7 +33,7 @@ Status Inheriting::follow() {
 }
 
 void Inheriting::on_store_progress() {
-  if (stage_ == kApplying && store().is_at_rest()) {
+  if (stage_ == kApplying && store().may_be_grafted()) {
     copy_.env.loop.post(lifetime_.guard([this] { graft(); }));
   }
 }

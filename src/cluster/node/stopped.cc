@@ -46,7 +46,7 @@ void Stopped::rebuild(Callback<Status> on_ready) {
 void Stopped::on_store_progress() {
   if (primary_) store().set_apply_limit(store().durable());
   if (primary_ && !store::should_hold_copy_back(store())) primary_->on_store_progress();
-  if (on_rest_ && store().is_at_rest()) {
+  if (on_rest_ && store().may_be_grafted()) {
     copy_.env.loop.post(lifetime_.guard(std::exchange(on_rest_, {})));
   }
 }

@@ -22,6 +22,10 @@ Status free_space(Applier::Snapshot& snapshot) {
   return {};
 }
 
+bool has_filling(const pb::Superblock& contents) {
+  return !contents.staging().empty() && !contents.staging().rbegin()->is_draining();
+}
+
 }  // namespace
 
 Checkpointer::Checkpointer(env::Env env, Host& host, Journal& journal, Applier& applier,
@@ -32,6 +36,7 @@ Checkpointer::Checkpointer(env::Env env, Host& host, Journal& journal, Applier& 
       applier_(applier),
       superblock_(superblock),
       checkpoint_(journal.tail()),
+      names_filling_(has_filling(superblock.contents())),
       deadline_(env.loop.timer([this] {
         is_overdue_ = true;
         host_.wake();
@@ -102,8 +107,9 @@ void Checkpointer::save(const std::shared_ptr<Applier::Snapshot>& snapshot) {
   Volumes::describe(snapshot->volumes, contents);
   contents.clear_staging();
   for (const auto& layer : snapshot->layers) *contents.add_staging() = layer.manifest;
-  superblock_.save([this, snapshot] {
+  superblock_.save([this, snapshot, names_filling = has_filling(contents)] {
     checkpoint_ = Lsn{snapshot->point.lsn()};
+    names_filling_ = names_filling;
     host_.wake();
     is_busy_ = false;
     if (snapshot->layers.empty() && snapshot->drained.empty()) return;
@@ -114,6 +120,7 @@ void Checkpointer::save(const std::shared_ptr<Applier::Snapshot>& snapshot) {
 
 void Checkpointer::discard(std::shared_ptr<Staging> staging, Lsn lsn) {
   checkpoint_ = std::min(checkpoint_, lsn);
+  names_filling_ = false;
   space_wanted_ = 0;
   clean_up([staging = std::move(staging)]() mutable {
     return std::exchange(staging, nullptr)->remove_files();

@@ -13,7 +13,8 @@ class Checkpointer {
   Checkpointer(env::Env env, Host& host, Journal& journal, Applier& applier,
                Superblock& superblock);
 
-  Lsn checkpoint() const { return checkpoint_; }  // The durable one.
+  Lsn checkpoint() const { return checkpoint_; }         // The durable one.
+  bool names_filling() const { return names_filling_; }  // It has staging that is not yet draining.
   bool is_busy() const { return is_busy_; }
   std::uint64_t space_wanted() const { return space_wanted_; }
 
@@ -36,6 +37,7 @@ class Checkpointer {
   Applier& applier_;
   Superblock& superblock_;
   Lsn checkpoint_;
+  bool names_filling_;
   Lsn wanted_{};
   bool is_busy_ = false;
   bool is_overdue_ = false;

@@ -5,8 +5,9 @@
 
 namespace tidemark::store {
 
-// The store in `folder` must be closed and at rest. Atomically and durably, it gets `state`, and a
-// history that ends at `end`: from then on every position up to there counts as its own. Blocks.
+// The store in `folder` must have been closed while may_be_grafted(). Atomically and durably, it
+// gets `state`, and a history that ends at `end`: from then on every position up to there counts as
+// its own. Blocks.
 Status graft(env::Env env, const std::string& folder, const Position& end, const Bytes& state);
 
 }  // namespace tidemark::store

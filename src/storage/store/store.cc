@@ -197,6 +197,9 @@ class JournaledStore final : public Store, private Host {
   Lsn tail() const override { return journal_.tail(); }
   Lsn imaged() const override { return applier_.imaged(); }
   bool is_at_rest() const override { return tail() == head() && !applier_.has_staging(); }
+  bool may_be_grafted() const override {
+    return is_at_rest() || (tail() == head() && !checkpointer_.names_filling() && !wary_until_);
+  }
   std::uint64_t capacity() const override { return journal_.ring().capacity(); }
 
   std::optional<std::uint64_t> volume_size(VolumeId volume) const override {
@@ -330,12 +333,15 @@ class JournaledStore final : public Store, private Host {
   }
 
  private:
-  using Progress = std::tuple<Lsn, Lsn, Lsn, Lsn, Lsn, Lsn, std::uint64_t, std::uint64_t, bool>;
+  // All that an owner may wait for.
+  using Progress =
+      std::tuple<Lsn, Lsn, Lsn, Lsn, Lsn, Lsn, std::uint64_t, std::uint64_t, bool, bool, bool>;
 
   Progress progress() const {
-    return {head(),         durable(),      witnessed(),
-            scheduled(),    applied(),      tail(),
-            space_wanted(), staged_bytes(), damaged_staging().has_value()};
+    return {head(),         durable(),       witnessed(),
+            scheduled(),    applied(),       tail(),
+            space_wanted(), staged_bytes(),  damaged_staging().has_value(),
+            is_at_rest(),   may_be_grafted()};
   }
 
   void set_wary_until(std::optional<Lsn> end) {

@@ -40,7 +40,7 @@ struct Options {
 };
 
 struct Events {
-  // Any of the marks moved, room was freed, or space_wanted() changed.
+  // Any of the marks moved, room was freed, space_wanted() changed, or it has come to rest.
   Callback<> on_progress;
   // A failed sync or write, or damage. The store does nothing more, and its marks stay.
   Callback<Error> on_failure;
@@ -133,8 +133,10 @@ class Store {
   virtual Lsn tail() const = 0;       // The oldest record still in the journal.
   // scheduled(), or else where staging began while the apply limit has not passed it.
   virtual Lsn imaged() const = 0;
-  virtual bool is_at_rest()
-      const = 0;  // All is in the volumes, and a restart would replay nothing.
+  // All is in the volumes, and a restart would replay nothing.
+  virtual bool is_at_rest() const = 0;
+  // The same, but staging may still be draining: that needs no position in the journal.
+  virtual bool may_be_grafted() const = 0;
   virtual std::uint64_t capacity() const = 0;  // The most that head() - tail() can be.
 
   // --- Reading the newest content. A read shows all appended before the call, and may show what

@@ -1,3 +1,4 @@
+#include "store/graft.h"
 #include "store/tests/rig.h"
 
 namespace tidemark::store {
@@ -326,6 +327,46 @@ TEST(LargeTrim, HoldsUpNoLaterRecordAndEndsAsAHole) {
     EXPECT_EQ(rig.read_file("/shard/volumes/data", at, 4),
               at == 128 * kMiB ? Bytes("\0new", 4) : Bytes(4, '\0'));
   }
+}
+
+// The journal is empty long before the trim has drained, and staged zeroes take no space.
+TEST(LargeTrim, EndsWithNewsThatTheStoreIsAtRest) {
+  constexpr std::uint64_t kSize = 256 * kMiB;
+  Rig rig(1, kSize);
+  rig.restart();
+  for (std::uint64_t at = 0; at < kSize; at += 8 * kMiB) rig.write(kData, at, "old");
+  rig.drain();
+  rig.store->append_zero({kData, 0, kSize});
+  ASSERT_TRUE(rig.wait_until([&] { return rig.store->witnessed() == rig.store->head(); }));
+  bool was_told = false;
+  rig.store->set_events({.on_progress = [&] { was_told = rig.store->is_at_rest(); }});
+  rig.store->come_to_rest();
+  ASSERT_TRUE(rig.wait_until([&] { return rig.store->tail() == rig.store->head(); }));
+  ASSERT_FALSE(rig.store->is_at_rest());
+  EXPECT_TRUE(rig.wait_until([&] { return was_told; }));
+}
+
+TEST(LargeTrim, HoldsUpNoGraftAndGoesOnAfterIt) {
+  constexpr std::uint64_t kSize = 256 * kMiB;
+  constexpr std::uint64_t kLast = kSize - 8 * kMiB;
+  Rig rig(1, kSize);
+  rig.restart();
+  for (std::uint64_t at = 0; at < kSize; at += 8 * kMiB) rig.write(kData, at, "old");
+  rig.drain();
+  rig.store->append_zero({kData, 0, kSize});
+  rig.write(kData, kLast + 1, "new");
+  rig.sync();
+  rig.store->come_to_rest();
+  ASSERT_TRUE(rig.wait_until([&] { return rig.store->may_be_grafted(); }));
+  rig.cut_power();
+  rig.machine.restart();
+  ASSERT_EQ(rig.read_file("/shard/volumes/data", kLast - 8 * kMiB, 3), "old");
+  ASSERT_TRUE(graft(rig.machine.env(), "/shard", {7, Lsn{kMiB}}, "state"));
+  rig.restart();
+  EXPECT_EQ(rig.read({kData, kLast - 8 * kMiB, 3}), Bytes(3, '\0'));
+  rig.drain();
+  EXPECT_EQ(rig.read_file("/shard/volumes/data", kLast - 8 * kMiB, 3), Bytes(3, '\0'));
+  EXPECT_EQ(rig.read_file("/shard/volumes/data", kLast, 4), Bytes("\0new", 4));
 }
 
 // What the checksums call zeroes is spoilt here, to show how far the device has been written.
