@@ -9,6 +9,7 @@ from drills import write_and_replicate
 from engines import Dovecot, Machine
 from harness import BIN, Lab, run
 from harness.programs import Finished
+from manual import commands
 from clients.test_dovecot import deliver, served_messages
 from clients.test_postgresql import IMBALANCE, TRANSACTIONS, await_transactions, postgresql_on
 
@@ -139,9 +140,9 @@ def test_postgresql_and_dovecot_recover_from_a_chain_in_a_new_group(make_lab):
     old.kill("all")
 
     new.up(databases=2)
+    run("env", f"--chdir={last}", f"PATH={BIN}:/usr/bin:/bin", f"TIDEMARK_CONFIG={new.config}",
+        "bash", "-ec", *commands("backups.md#restore"))
     exports = new.exports("east")
-    for volume, uri in exports.items():
-        run("qemu-img", "convert", "-n", "-f", "qcow2", "-O", "raw", last / f"{volume}.qcow2", uri)
     with Machine(new) as first, Machine(new) as second:
         database = postgresql_on(first, exports["db000.log"], exports["db000.data"])
         assert database.recover() == []

@@ -37,6 +37,7 @@ void add_move_command(CLI::App& app);
 void add_node_command(CLI::App& app);
 void add_promote_command(CLI::App& app);
 void add_rejoin_command(CLI::App& app);
+void add_restore_backup_command(CLI::App& app);
 void add_restore_command(CLI::App& app);
 void add_rollback_command(CLI::App& app);
 void add_salvage_command(CLI::App& app);

@@ -66,6 +66,7 @@ int main(int argc, char** argv) try {
   add_rejoin_command(app);
   add_restore_command(app);
   add_rollback_command(app);
+  add_restore_backup_command(app);
   add_switchover_command(app);
   add_group_commands(app);
   add_limit_command(app);

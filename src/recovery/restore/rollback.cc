@@ -6,9 +6,9 @@
 
 #include "base/join.h"
 #include "base/rules.h"
-#include "mirror/shard_key.h"
 #include "restore/rollback_room.h"
 #include "restore/rollback_snapshots.h"
+#include "restore/rollback_waits.h"
 #include "restore/split_rollback.h"
 
 namespace tidemark::restore {
@@ -16,8 +16,6 @@ namespace {
 
 using history::SnapshotStatus;
 
-constexpr Nanos kPollInterval = 50ms;
-constexpr Nanos kAnswerPatience = 2s;
 constexpr Nanos kPatience = 30s;  // Without progress.
 
 std::vector<config::Volume> volumes_in_target(const RollbackPart& part) {
@@ -32,7 +30,7 @@ class Rollback {
       : desk_(desk),
         plan_(plan),
         age_(order.age),
-        standby_(plan.awaits_rejoin ? order.site : desk.config().other_site(order.site)),
+        standby_(standby_of(desk.config(), plan)),
         needs_standby_(plan.withheld != order.databases) {
     for (const RollbackPart& part : plan.parts) parts_.emplace_back(desk, part, meter);
   }
@@ -84,7 +82,7 @@ class Rollback {
     }));
     // A stand-in would ship the writes, but not the news that they are a rollback's.
     if (rule_holds("no-cut-has-half-a-rollback")) TRY(await_commit(/*is_whole=*/false));
-    for (const Part& part : parts_) TRY(await_bar_to_handover(part.plan.shard));
+    for (const Part& part : parts_) TRY(await_bar_to_handover(desk_, plan_, part.plan.shard));
     TRY(for_each([](Part& part, const auto& done) { part.pull.run(done); }));
     return order_all([](const Part& part, proto::Request& request) {
       auto& sizes = *request.mutable_finish()->mutable_sizes();
@@ -95,7 +93,8 @@ class Rollback {
   // Until the standby's image has all that each source had at its last reply.
   Status await_commit(std::optional<bool> is_whole = {}) {
     if (!needs_standby_) return {};
-    for (const Part& part : parts_) TRY(await_commit_of(part, is_whole));
+    for (const Part& part : parts_)
+      TRY(await_commit_of(desk_, plan_, part.plan, part.journal_end, is_whole));
     return {};
   }
 
@@ -206,61 +205,6 @@ class Rollback {
       }
     }
     return {};
-  }
-
-  Status await_commit_of(const Part& part, std::optional<bool> is_whole) {
-    const config::Config& config = desk_.config();
-    std::deque<history::Line> copies;
-    history::Lines lines;
-    for (const std::string& node : config.copies_of(config.shards.at(part.plan.shard), standby_)) {
-      lines.push_back(&copies.emplace_back(desk_.env(), part.plan.shard, node));
-    }
-    auto has_it = [&](const history::proto::State& state) {
-      auto is_as_wanted = [&](const config::Volume& volume) {
-        return !is_whole || plan_.withheld.contains(volume.database) ||
-               state.whole_sizes().contains(volume.name) == *is_whole;
-      };
-      return state.image_source().lsn() >= part.journal_end &&
-             std::ranges::all_of(part.plan.volumes, is_as_wanted);
-    };
-    std::uint64_t reached = 0;
-    for (Nanos deadline = desk_.now() + kPatience; desk_.now() < deadline;
-         desk_.sleep(kPollInterval)) {
-      std::vector<history::proto::State> states;
-      const history::Answers answers = ask(lines, {}, kAnswerPatience);
-      for (const auto& answer :
-           plan_.awaits_rejoin ? inspect::of_second_copies(answers) : answers) {
-        if (!answer) continue;
-        const history::proto::State& state = answer->reply.state();
-        if (!state.is_in_step() || state.epoch() != plan_.epoch) continue;
-        const std::uint64_t lsn = std::min(state.image_source().lsn(), part.journal_end);
-        if (lsn > reached) std::tie(reached, deadline) = std::pair(lsn, desk_.now() + kPatience);
-        states.push_back(state);
-      }
-      if (!states.empty() && std::ranges::all_of(states, has_it)) return {};
-    }
-    return fail("site {} does not commit the last writes of {}: see `tidemark status`", standby_,
-                part.plan.shard);
-  }
-
-  // A local copy that has missed the hold could get the writes from a mirror, and serve them.
-  Status await_bar_to_handover(const std::string& shard) {
-    if (desk_.config().source_copies < 2 || !rule_holds("hand-over-no-half-rollback")) return {};
-    for (const Nanos deadline = desk_.now() + kPatience; desk_.now() < deadline;
-         desk_.sleep(kPollInterval)) {
-      const auto key =
-          mirror::parse_key(shard, desk_.await<Result<env::Entry>>([&](const auto& done) {
-            desk_.env().etcd.get(mirror::key_of(shard), done);
-          }));
-      if (!key) continue;
-      // Nobody acts on a key of an earlier epoch, and an owner with no mirrors never replaces it.
-      const mirror::ShardKey& shard_key = key->shard_key;
-      if (shard_key.epoch() < plan_.epoch || !shard_key.has_heir_terms() ||
-          !shard_key.heir_terms().bar().empty()) {
-        return {};
-      }
-    }
-    return fail("the source's etcd has not recorded that {} must stay where it is", shard);
   }
 
   admin::Desk& desk_;

@@ -37,8 +37,10 @@ Status ask_owner(admin::Desk& desk, RollbackPart& part, RollbackPlan& plan) {
     if (std::ranges::count(standing.halted(), volume.name) > 0) {
       return fail("a rollback of {} is running", volume.database);
     }
+    const bool has_part_of_a_backup = is_held_for_a_backup(standing, volume.name);
+    if (has_part_of_a_backup) plan.with_part_of_a_backup.insert(volume.database);
     if (std::ranges::count(standing.half_restored(), volume.name) > 0 &&
-        !is_held_by_a_rollback(standing, volume.name)) {
+        !is_held_by_a_rollback(standing, volume.name) && !has_part_of_a_backup) {
       return fail("the restore or carry-back of {} has not ended: run `tidemark restore`",
                   volume.database);
     }
@@ -46,36 +48,6 @@ Status ask_owner(admin::Desk& desk, RollbackPart& part, RollbackPlan& plan) {
     if (rollback != nullptr && !rollback->to().empty())
       plan.interrupted[volume.database] = *rollback;
     if (seen->is_withheld()) plan.withheld.insert(volume.database);
-  }
-  return {};
-}
-
-Status find_parts(admin::Desk& desk, const RollbackOrder& order, RollbackPlan& plan) {
-  std::set<std::string> unknown = order.databases;
-  for (const auto& [name, shard] : desk.config().shards) {
-    RollbackPart part{.shard = name};
-    for (const config::Volume& volume : shard.volumes) {
-      if (order.databases.contains(volume.database)) part.volumes.push_back(volume);
-      unknown.erase(volume.database);
-    }
-    if (!part.volumes.empty()) plan.parts.push_back(std::move(part));
-  }
-  if (!unknown.empty()) return fail("there is no database {}", config::quote(*unknown.begin()));
-
-  const status::SiteStatus status = desk.look(order.site);
-  if (status.state == status::State::kUnreachable) return fail("no node of {} answers", order.site);
-  if (status.role != wire::Role::kSource) {
-    return fail("site {} is not the source: give --site the one that serves", order.site);
-  }
-  plan.epoch = status.epoch.number();
-  for (RollbackPart& part : plan.parts) {
-    const config::Shard& shard = desk.config().shards.at(part.shard);
-    part.node = group::Placement(desk.config(), status.epoch, shard).owner();
-    TRY(ask_owner(desk, part, plan));
-  }
-  for (const std::string& database : order.databases) {
-    if (plan.interrupted.contains(database) || plan.withheld.contains(database)) continue;
-    plan.whole.insert(database);
   }
   return {};
 }
@@ -173,6 +145,37 @@ Status check_none_was_removed(admin::Desk& desk, const RollbackOrder& order,
 
 }  // namespace
 
+Status find_parts(admin::Desk& desk, const RollbackOrder& order, RollbackPlan& plan) {
+  std::set<std::string> unknown = order.databases;
+  for (const auto& [name, shard] : desk.config().shards) {
+    RollbackPart part{.shard = name};
+    for (const config::Volume& volume : shard.volumes) {
+      if (order.databases.contains(volume.database)) part.volumes.push_back(volume);
+      unknown.erase(volume.database);
+    }
+    if (!part.volumes.empty()) plan.parts.push_back(std::move(part));
+  }
+  if (!unknown.empty()) return fail("there is no database {}", config::quote(*unknown.begin()));
+
+  const status::SiteStatus status = desk.look(order.site);
+  if (status.state == status::State::kUnreachable) return fail("no node of {} answers", order.site);
+  if (status.role != wire::Role::kSource) {
+    return fail("site {} is not the source: give --site the one that serves", order.site);
+  }
+  plan.site = order.site;
+  plan.epoch = status.epoch.number();
+  for (RollbackPart& part : plan.parts) {
+    const config::Shard& shard = desk.config().shards.at(part.shard);
+    part.node = group::Placement(desk.config(), status.epoch, shard).owner();
+    TRY(ask_owner(desk, part, plan));
+  }
+  for (const std::string& database : order.databases) {
+    if (plan.interrupted.contains(database) || plan.withheld.contains(database)) continue;
+    plan.whole.insert(database);
+  }
+  return {};
+}
+
 Status measure(admin::Desk& desk, const SnapshotStatus& target, RollbackPart& part) {
   if (!target.nodes_of.contains(part.shard)) return measure_on(desk, target, part);
   Status measured;
@@ -207,6 +210,13 @@ Status measure_on(admin::Desk& desk, const SnapshotStatus& target, RollbackPart&
 
 Status plan_rollback(admin::Desk& desk, const RollbackOrder& order, RollbackPlan& plan) {
   TRY(find_parts(desk, order, plan));
+  for (const std::string& database : plan.with_part_of_a_backup) {
+    if (plan.withheld.contains(database)) continue;
+    return fail(
+        "the restore of a backup of {} has not ended: run that again, or give it up with `tidemark "
+        "restore`",
+        database);
+  }
   const auto undoing = find_snapshots(desk, order, plan);
   TRY(undoing);
   TRY(check_none_was_removed(desk, order, plan));

@@ -30,6 +30,7 @@ struct RollbackPart {
 };
 
 struct RollbackPlan {
+  std::string site;  // The source.
   std::uint64_t epoch = 0;
   bool awaits_rejoin = false;  // So the source's second copies are its standby.
   std::vector<RollbackPart> parts;
@@ -39,14 +40,17 @@ struct RollbackPlan {
   // Databases that are not whole now, so that no snapshot can be taken of them.
   std::map<std::string, ship::Rollback> interrupted;
   std::set<std::string> withheld;
-  std::set<std::string> whole;              // The rest.
-  std::map<std::string, std::string> undo;  // The snapshot for each database that has one.
+  std::set<std::string> with_part_of_a_backup;  // Each is held, or withheld too.
+  std::set<std::string> whole;                  // The rest.
+  std::map<std::string, std::string> undo;      // The snapshot for each database that has one.
   // Volumes that joined a database in its interrupted rollback. No snapshot has them, so they stay.
   std::set<std::string> left_alone;
   std::set<std::string> kept;  // These stay too: they have reached a target that has expired since.
   std::vector<history::SnapshotStatus> earlier_ends;  // The other snapshots of those interrupted.
 };
 
+// Who serves the databases, and what those nodes say of them. It needs no standby.
+Status find_parts(admin::Desk& desk, const RollbackOrder& order, RollbackPlan& plan);
 // For a point of the history it makes a snapshot, so that the point cannot be evicted. That is left
 // to the caller, even if this fails.
 Status plan_rollback(admin::Desk& desk, const RollbackOrder& order, RollbackPlan& plan);

@@ -25,6 +25,12 @@ bool is_as_seen(ship::proto::Volume now, ship::proto::Volume seen) {
   return now.SerializeAsString() == seen.SerializeAsString();
 }
 
+std::string origin_of(const proto::Begin& order) {
+  if (order.rollbacks().empty()) return "the standby";
+  const ship::Rollback& rollback = order.rollbacks().begin()->second;
+  return rollback.backup().empty() ? "snapshot " + rollback.to() : "backup " + rollback.backup();
+}
+
 std::unexpected<Error> changed() { return fail("it has changed since the command looked at it"); }
 
 }  // namespace
@@ -37,9 +43,9 @@ Service::Service(env::Env env, const config::Shard& shard, const std::string& fo
       waiting_(env, WaitingRoom::folder_of(folder)),
       callers_(env.network, service_of(shard.name),
                {[](const env::Peer&) { return true; },
-                [this](wire::CallerId caller, const proto::Request& request, const Bytes&) {
+                [this](wire::CallerId caller, const proto::Request& request, const Bytes& body) {
                   const Asker asker{caller, request.id(), &session_for(caller)};
-                  if (const Status taken = obey(asker, request); !taken) reply(asker, taken);
+                  if (const Status taken = obey(asker, request, body); !taken) reply(asker, taken);
                 },
                 [this](wire::CallerId caller) {
                   counting_.erase(caller);
@@ -75,19 +81,25 @@ std::vector<std::string> Service::held_names() const {
   return names;
 }
 
+std::string Service::why_held(const config::Volume& volume) const {
+  const ship::Rollback* rollback =
+      ship::rollback_of(*ship::find_volume(events_.layout(), volume.name));
+  if (rollback == nullptr || (rollback->to().empty() && rollback->backup().empty()) ||
+      events_.committed().contains(volume.name)) {
+    return has_command() ? "while a restore runs"
+                         : "as a restore was interrupted: run `tidemark restore` again";
+  }
+  const std::string_view work = rollback->backup().empty() ? "a rollback" : "a backup's restore";
+  if (is_halted(volume_id(volume.name))) return fmt::format("while {} runs", work);
+  return fmt::format("as {} was interrupted: {}", work,
+                     ship::how_to_end(*rollback, volume.database));
+}
+
 std::string Service::problem() const {
   std::map<std::string, std::vector<std::string>> by_reason;
   for (const std::string& name : held_names()) {
-    const ship::Rollback* rollback = ship::rollback_of(*ship::find_volume(events_.layout(), name));
-    const auto volume = std::ranges::find(shard_.volumes, name, &config::Volume::name);
-    const std::string reason =
-        rollback == nullptr || rollback->to().empty() || events_.committed().contains(name)
-            ? (has_command() ? "while a restore runs"
-                             : "as a restore was interrupted: run `tidemark restore` again")
-        : is_halted(volume_id(name))
-            ? "while a rollback runs"
-            : "as a rollback was interrupted: " + ship::how_to_end(*rollback, volume->database);
-    by_reason[reason].push_back(name);
+    by_reason[why_held(*std::ranges::find(shard_.volumes, name, &config::Volume::name))].push_back(
+        name);
   }
   std::string problem;
   for (const auto& [reason, names] : by_reason) {
@@ -106,13 +118,14 @@ void Service::end_session(Session& session) {
   session.life.renew();
   session.command.reset();
   session.halted.clear();
+  session.open_writes = 0;
   session.exports.clear();
   session.receiver.reset();
   if (!has_command()) waiting_.close();
 }
 
 // Replies, now or later, unless it fails.
-Status Service::obey(Asker asker, const proto::Request& request) {
+Status Service::obey(Asker asker, const proto::Request& request, const Bytes& body) {
   TRY(wire::check_format("the restore's protocol", request.version(), kVersion));
   if (request.order_case() == proto::Request::ORDER_NOT_SET) {
     reply(asker, {});
@@ -130,6 +143,7 @@ Status Service::obey(Asker asker, const proto::Request& request) {
       asker.session->is_carrying) {
     return fail("no restore has begun here");
   }
+  if (request.has_write()) return write(asker, request.write(), body);
   return finish(asker, request.finish());
 }
 
@@ -216,8 +230,7 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
     return fail("volume {} has been attached meanwhile, and stays as it is: run this again", name);
   }
   env_.log.warn("{}: {} restores {} of its volumes from {}", shard_.name,
-                callers_.peer(asker.caller).name, volumes.size(),
-                rolls_back ? "snapshot " + order.rollbacks().begin()->second.to() : "the standby");
+                callers_.peer(asker.caller).name, volumes.size(), origin_of(order));
   asker.session->command = asker.caller;
   asker.session->is_lost = order.is_lost();
   asker.session->is_carrying = order.is_carry_back();
@@ -296,8 +309,24 @@ void Service::receive(Session& session, const proto::Begin& order) {
       other.receiver.get());
 }
 
+Status Service::write(Asker asker, const proto::Write& order, const Bytes& data) {
+  const Extent extent{volume_id(order.volume()), order.offset(), order.length()};
+  if (!ship::is_writable(extent, asker.session->sizes()) || data.size() > kMostWriteBytes ||
+      (!data.empty() && data.size() != extent.length)) {
+    return fail("volume {} has no such range", order.volume());
+  }
+  ++asker.session->open_writes;
+  asker.session->write(extent, data,
+                       asker.session->life.guard([this, asker](const Status& written) {
+                         --asker.session->open_writes;
+                         reply(asker, written);
+                       }));
+  return {};
+}
+
 Status Service::finish(Asker asker, const proto::Finish& order) {
-  if (asker.session->receiver->is_writing()) return fail("some changes are still under way");
+  if (asker.session->receiver->is_writing() || asker.session->open_writes != 0)
+    return fail("some changes are still under way");
   asker.session->receiver.reset();
   auto on_finished = [this, asker](const Status& finished) {
     end_session(*asker.session);

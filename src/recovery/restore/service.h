@@ -61,6 +61,7 @@ class Service {
     Volumes halted;  // By that command, for as long as it lasts.
     bool is_lost = false;
     bool is_carrying = false;
+    std::size_t open_writes = 0;
     std::map<VolumeId, std::shared_ptr<nbd::Export>> exports;  // Between its Begin and its Finish.
     std::unique_ptr<ship::TransferReceiver> receiver;
     Lifetime life;
@@ -77,12 +78,14 @@ class Service {
   Session& session_for(wire::CallerId caller);
   bool has_command() const { return sessions_[0].command || sessions_[1].command; }
   bool is_halted(VolumeId volume) const;
-  Status obey(Asker asker, const proto::Request& request);
+  std::string why_held(const config::Volume& volume) const;
+  Status obey(Asker asker, const proto::Request& request, const Bytes& body);
   Status halt(Asker asker, const proto::Halt& order);
   Status count(Asker asker, const proto::Count& order);
   Status begin(Asker asker, const proto::Begin& order);
   void touch(Asker asker, const proto::Begin& order);
   void receive(Session& session, const proto::Begin& order);
+  Status write(Asker asker, const proto::Write& order, const Bytes& data);
   Status finish(Asker asker, const proto::Finish& order);
   Status abandon(Asker asker, const proto::Abandon& order);
   Status carry(Asker asker, const proto::Carry& order);

@@ -50,7 +50,8 @@ Result<const config::Volume*> find_written(admin::Desk& desk, const RollbackPlan
 
 Result<RollbackPlan> plan_for_held(admin::Desk& desk, const RollbackPlan& plan,
                                    const std::string& database, std::uint64_t id) {
-  RollbackPlan held{.epoch = plan.epoch,
+  RollbackPlan held{.site = plan.site,
+                    .epoch = plan.epoch,
                     .awaits_rejoin = plan.awaits_rejoin,
                     .target = plan.target,
                     .interrupted = {{database, plan.interrupted.at(database)}}};

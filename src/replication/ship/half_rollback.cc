@@ -38,6 +38,10 @@ bool needs_snapshot(const proto::Layout& layout, std::uint64_t id, const std::st
 }
 
 std::string how_to_end(const Rollback& rollback, const std::string& database) {
+  if (!rollback.backup().empty()) {
+    return fmt::format("`tidemark restore-backup {} --database {}` finishes it", rollback.backup(),
+                       database);
+  }
   if (rollback.to().empty() && !rollback.undo().empty()) {
     return fmt::format(
         "so it seems, but the release that promoted it kept no note. Run that rollback again, or "

@@ -1,0 +1,21 @@
+# N147: the manual's restore of a backup exited 0 with a mix
+
+**How it showed.** With one file of a backup missing, qemu printed an error, the manual's loop went on, and the database served an old data volume beside a new log.
+An interrupted loop left the same, and a disaster meanwhile promoted it.
+
+**Cause.** The loop wrote through the ordinary exports, so nothing knew that the volumes were half done.
+
+| Option | Verdict |
+|---|---|
+| Check the files first, and stop the loop at an error | Mends the missing file alone. An interruption, a handover and a promotion still serve a mix. |
+| Erase each volume's beginning first, and write it last | Needs no change in the nodes. But it trusts every engine to refuse such a volume. |
+| A rollback with the backup for its snapshot | It would give an undo. But a rollback needs a standby with room for all the old content, and a backup is for when that is gone. |
+| A rollback's hold, with the data sent by the command | Chosen. |
+
+**Fix.** `tidemark restore-backup` opens and checks every file of each chain, and compares the volumes with the backup's own config. It then halts and holds the volumes as a rollback does,
+with the backup's folder in the layout, so a restart, a handover and a promotion all know. The data goes through the restore's own service, so no NBD port is needed.
+qemu reads zeroes past the end of a file that was cut short, so `qemu-img check` runs on each.
+
+**Tests.** `tests/recovery/test_restore_backup.py`, and the manual's command in `test_postgresql_and_dovecot_recover_from_a_chain_in_a_new_group`.
+
+**Left.** qcow2 has no checksums of data, so a bit that rots in a backup is restored. With `--without-standby`, a stand-in can ship writes before the standby has heard of the hold.

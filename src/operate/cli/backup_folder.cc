@@ -1,0 +1,161 @@
+#include "cli/backup_folder.h"
+
+#include <libnbd.h>
+
+#include <array>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "config/load.h"
+#include "devices/child.h"
+
+namespace tidemark::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Connection = std::unique_ptr<nbd_handle, decltype(&nbd_close)>;
+
+constexpr std::uint64_t kMostMappedBytes = 1 * kGiB;  // In one question.
+
+fs::path file_of(const fs::path& folder, const std::string& volume) {
+  return folder / (volume + ".qcow2");
+}
+
+class Qcow2Reader final : public restore::BackupReader {
+ public:
+  static Result<std::unique_ptr<BackupReader>> open(std::string file, std::uint64_t size) {
+    std::array<std::string, 3> words{"qemu-nbd", "--read-only", "--format=qcow2"};
+    std::array<char*, 5> line{words[0].data(), words[1].data(), words[2].data(), file.data()};
+    Connection server(nbd_create(), nbd_close);
+    if (!server || nbd_add_meta_context(server.get(), LIBNBD_CONTEXT_BASE_ALLOCATION) != 0 ||
+        nbd_connect_systemd_socket_activation(server.get(), line.data()) != 0) {
+      return fail("qemu-nbd cannot open {}: {}", file, nbd_get_error());
+    }
+    return std::make_unique<Qcow2Reader>(std::move(server), std::move(file), size);
+  }
+
+  Qcow2Reader(Connection server, std::string file, std::uint64_t size)
+      : server_(std::move(server)), file_(std::move(file)), size_(size) {}
+  ~Qcow2Reader() override { nbd_shutdown(server_.get(), 0); }
+
+  Result<Run> read_from(std::uint64_t offset) override {
+    if (stretches_.empty()) TRY(map_from(offset));
+    Stretch& stretch = stretches_.front();
+    Run run{stretch.is_zero ? stretch.length : std::min(stretch.length, restore::kMostWriteBytes)};
+    if (!stretch.is_zero) {
+      run.data.resize(run.length);
+      if (nbd_pread(server_.get(), run.data.data(), run.length, offset, 0) != 0)
+        return unreadable();
+    }
+    stretch.length -= run.length;
+    if (stretch.length == 0) stretches_.pop_front();
+    return run;
+  }
+
+ private:
+  struct Stretch {
+    std::uint64_t length = 0;
+    bool is_zero = false;
+  };
+
+  std::unexpected<Error> unreadable() const {
+    return fail("cannot read {}: {}", file_, nbd_get_error());
+  }
+
+  Status map_from(std::uint64_t offset) {
+    auto take = [](void* self, const char*, std::uint64_t, std::uint32_t* entries,
+                   std::size_t count, int*) {
+      for (std::size_t at = 0; at < count; at += 2) {
+        static_cast<Qcow2Reader*>(self)->stretches_.push_back(
+            {entries[at], (entries[at + 1] & LIBNBD_STATE_ZERO) != 0});
+      }
+      return 0;
+    };
+    const std::uint64_t length = std::min(size_ - offset, kMostMappedBytes);
+    if (nbd_block_status(server_.get(), length, offset, {take, this}, 0) != 0) return unreadable();
+    return {};
+  }
+
+  Connection server_;
+  std::string file_;
+  std::uint64_t size_;
+  std::deque<Stretch> stretches_;  // From the next offset on.
+};
+
+// Gives the volume's size. qemu reads zeroes past the end of a file that was cut short, and only
+// its check tells.
+Result<std::uint64_t> check_chain(const fs::path& file) {
+  const auto listed = devices::Child::output_of(
+      {"qemu-img", "info", "-f", "qcow2", "--backing-chain", "--output=json", file});
+  if (!listed) {
+    return fail("{} or a file that it rests on cannot be opened: {}", file.string(),
+                listed.error().message);
+  }
+  const auto chain = nlohmann::json::parse(*listed, nullptr, false);
+  if (!chain.is_array() || chain.empty()) return fail("qemu-img cannot list {}", file.string());
+  for (const nlohmann::json& link : chain) {
+    const std::string name = link.value("filename", "");
+    const auto checked = devices::Child::output_of({"qemu-img", "check", "-f", "qcow2", name});
+    if (!checked) return fail("{} is damaged: {}", name, checked.error().message);
+  }
+  return chain.front().value("virtual-size", std::uint64_t{0});
+}
+
+// By volume.
+std::map<std::string, std::string> databases_of(const config::Config& config) {
+  std::map<std::string, std::string> databases;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) databases[volume.name] = volume.database;
+  }
+  return databases;
+}
+
+Status check_none_was_removed(const config::Config& then, const config::Config& now,
+                              const BackupChoice& choice) {
+  const auto present = databases_of(now);
+  for (const auto& [volume, database] : databases_of(then)) {
+    if (!choice.databases.contains(database) || choice.without_volumes.contains(volume) ||
+        (present.contains(volume) && choice.databases.contains(present.at(volume)))) {
+      continue;
+    }
+    return fail(
+        "{} had the volume {} then, and has not now. Add that with `tidemark reload`, or if its "
+        "engine can start without it, add --without-volume {}",
+        database, volume, volume);
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<restore::Backup> check_backup(const config::Config& config, const BackupChoice& choice) {
+  std::error_code error;
+  const fs::path folder = fs::canonical(choice.folder, error);
+  if (error) return fail("cannot open {}: {}", choice.folder, error.message());
+  // `tidemark-backup` writes the config after the last volume.
+  const auto then = config::load_config(folder / "cluster.toml");
+  if (!then) return fail("{} is no finished backup: {}", folder.string(), then.error().message);
+  TRY(check_none_was_removed(*then, config, choice));
+
+  restore::Backup backup{.name = folder};
+  for (const auto& [volume, database] : databases_of(config)) {
+    if (!choice.databases.contains(database)) continue;
+    if (!fs::exists(file_of(folder, volume), error)) {
+      return fail(
+          "{} is missing. Take another backup for {}, and name the other databases with "
+          "--database. "
+          "If that volume was added since, first give it a database of its own with `tidemark "
+          "reload`",
+          file_of(folder, volume).string(), database);
+    }
+    const auto size = check_chain(file_of(folder, volume));
+    TRY(size);
+    backup.sizes[volume] = *size;
+  }
+  backup.open = [folder, sizes = backup.sizes](const std::string& volume) {
+    return Qcow2Reader::open(file_of(folder, volume), sizes.at(volume));
+  };
+  return backup;
+}
+
+}  // namespace tidemark::cli
