@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import time
 
 import pytest
@@ -55,6 +56,22 @@ def test_exit_code_follows_the_health_only_with_check(lab):
     code, said = check(lab, "west")
     assert code == 3 and said.endswith("lag=U\n")
     assert "No node of site west answers" in lab.tidemark("status", site="west").stdout
+
+
+@pytest.mark.parametrize("copies, move_after, is_served", [(1, "15s", False), (2, "never", False),
+                                                           (2, "15s", True)])
+def test_survival_is_claimed_only_if_a_lost_hosts_databases_would_be_served(lab, copies, move_after,
+                                                                            is_served):
+    lab.up(hosts=3, databases=3,
+           set=[f"replication.source_copies={copies}", f"failover.move_after={move_after}"])
+    down = [] if is_served else ["db000", "db001", "db002"]
+    for site in "east", "west":
+        wait_for_full_status(lab, site, lambda status: status["survives_one_loss"]
+                             and status["databases_down_after_a_loss"] == down)
+        said = wait_until(lambda: re.search("machines +the (group|copy) would.*",
+                                            lab.tidemark("status", site=site).stdout), "the row")[0]
+        assert ("the group would survive" in said) == (not down)
+        assert all(database in said for database in down)
 
 
 def test_source_names_the_standby_machine_that_must_not_fail(lab):
@@ -158,7 +175,7 @@ def test_a_backlog_that_cannot_be_saved_is_named_with_the_cause_and_the_way_out(
     client = lab.connect("east", "db000.log")
     lab.wait_until_replicated()
     lab.link("down")
-    folder = lab.volume_file("east-0", "mbx000", "db000.log").parents[2] / "backlog" / "epoch-1"
+    folder = lab.volume_file("east-0", "mbx000", "db000.log").parents[1] / "backlog" / "epoch-1"
     lab.stop("west")
     lab.wipe("west")  # The first copy then begins the backlog again, in a new file.
     aside = folder.rename(folder.with_name("aside"))

@@ -72,13 +72,6 @@ std::string describe_other_site(const status::SiteStatus& there) {
   return there.site + (there.is_promotable ? " can be promoted" : " CANNOT be promoted");
 }
 
-std::string_view describe_survival(const status::Outlook& outlook) {
-  if (!outlook.survives_one_loss) return "unknown: nothing in this site speaks against it";
-  if (!*outlook.survives_one_loss) return "the group might NOT survive the loss of one";
-  return outlook.there ? "the group would survive the loss of any one"
-                       : "the group would survive the loss of any one in this site";
-}
-
 std::string describe_local_copies(const status::Outlook& outlook) {
   const status::SiteStatus& status = outlook.here;
   const auto current = std::ranges::count_if(
@@ -296,6 +289,7 @@ Json status_as_json(const status::Outlook& outlook, const status::Verdict& verdi
        {"bandwidth_cap_bytes_per_second", or_null(outlook.bandwidth_cap)},
        {"survives_one_loss", or_null(outlook.survives_one_loss)},
        {"exposures", outlook.exposures},
+       {"databases_down_after_a_loss", or_null(outlook.down_after_a_loss)},
        {"other_site", outlook.there ? standing_of(*outlook.there) : Json()},
        {"health", to_string(verdict.health)},
        {"health_reason", or_null(verdict.reason.text)},

@@ -235,7 +235,7 @@ void add_site(Sheet& sheet, const config::Config& config, const status::Outlook&
     sheet.add("site_bandwidth_cap_bytes_per_second", "Absent if there is none.",
               outlook.bandwidth_cap);
   }
-  sheet.add("site_survives_one_loss", "Whether the group would survive the loss of any machine.",
+  sheet.add("site_survives_one_loss", "Whether the copy would go on after any one loss.",
             outlook.survives_one_loss);
   sheet.add("site_certificate_seconds_left", "Until the first of a node or of etcd expires.",
             site.fitness.certificate_time_left.transform([](auto left) { return left.count(); }));

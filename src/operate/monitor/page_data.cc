@@ -101,7 +101,7 @@ Json outlook_of(const config::Config& config, const status::Outlook& outlook) {
           {"wire", or_null(outlook.progress.wire_rate)},
           {"shipped", or_null(outlook.progress.shipped_rate)},
           {"cap", or_null(outlook.bandwidth_cap)},
-          {"survives", or_null(outlook.survives_one_loss)},
+          {"survival", describe_survival(outlook)},
           {"exposures", outlook.exposures},
           {"problems", std::vector<std::string>(problems.begin(), problems.end())},
           {"shards", shards_of(outlook)},

@@ -60,6 +60,18 @@ void add_exposures(const config::Config& config, const SiteStatus& status, const
   }
 }
 
+void assess_handovers(const config::Config& config, const SiteStatus& source,
+                      const Answers& answers, Outlook& outlook) {
+  const auto places = whereabouts_of(config, source, answers);
+  if (places.empty()) return;
+  std::set<std::string> down;
+  for (const auto& [shard, place] : places) {
+    if (place.can_hand_over() && config.failover.move_after) continue;
+    down.insert(place.databases.begin(), place.databases.end());
+  }
+  outlook.down_after_a_loss.emplace(down.begin(), down.end());
+}
+
 void assess_survival(const config::Config& config, Outlook& outlook) {
   const SiteStatus& here = outlook.here;
   if (!answers(here)) return;
@@ -309,6 +321,7 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
   assess_service(config, outlook);
   doubt_last_word(outlook);
   assess_survival(config, outlook);
+  assess_handovers(config, is_source_there ? *outlook.there : outlook.here, *best.answers, outlook);
   if (!outlook.here.is_serving) {  // Much else follows from that wait.
     std::ranges::stable_partition(outlook.here.problems,
                                   [](const Problem& one) { return one.code == kNeedsConfirm; });
@@ -400,6 +413,24 @@ std::string headline(const Outlook& outlook) {
   }
   return fmt::format("{} Site {} {}.", describe_failover(outlook), outlook.here.epoch.source_site(),
                      describe_service(outlook));
+}
+
+std::string describe_survival(const Outlook& outlook) {
+  const auto& down = outlook.down_after_a_loss;
+  const std::string outage =
+      down && !down->empty()
+          ? fmt::format("the loss of a source host would leave its databases down ({})",
+                        name_a_few(*down))
+          : "";
+  const std::string and_outage = outage.empty() ? "" : ", and " + outage;
+  if (!outlook.survives_one_loss)
+    return "unknown whether the copy would go on after a loss" + and_outage;
+  if (!*outlook.survives_one_loss)
+    return "the group might NOT survive the loss of one" + and_outage;
+  const std::string any = outlook.there ? "any one" : "any one in this site";
+  if (down && down->empty()) return "the group would survive the loss of " + any;
+  return "the copy would go on after the loss of " + any +
+         (outage.empty() ? "" : ", but " + outage);
 }
 
 std::string describe_keeping(const Outlook& outlook) {

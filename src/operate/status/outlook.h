@@ -33,6 +33,9 @@ struct Outlook {
   // speaks against it but a site that was asked does not answer.
   std::optional<bool> survives_one_loss;
   std::vector<std::string> exposures;  // Why not.
+  // The databases that no other host would serve by itself if theirs were lost now. Known only from
+  // the source.
+  std::optional<std::vector<std::string>> down_after_a_loss;
 
   // At a source.
   std::map<std::string, Whereabouts> shards;
@@ -62,6 +65,7 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
 
 // One sentence: can I fail over now, and what would I lose?
 std::string headline(const Outlook& outlook);
+std::string describe_survival(const Outlook& outlook);  // What the loss of one machine would do.
 // What it costs to keep earlier cuts, and how long that can go on. Empty if none is kept.
 std::string describe_keeping(const Outlook& outlook);
 // "about 2 min left: ...", "not catching up: ...", or empty if there is nothing to catch up with.

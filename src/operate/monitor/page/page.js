@@ -101,8 +101,7 @@ function drawShard(shard) {
 }
 
 function describeStanding(now) {
-  const survival = now.survives === null ? 'The other site does not answer.' :
-      `The group ${now.survives ? 'would' : 'might NOT'} survive the loss of one machine.`;
+  const survival = `Machines: ${now.survival}.`;
   const mirrored = now.mirrored === null ? '' : `, mirrored shards ${now.mirrored}`;
   return `${now.health}: ${now.state}, epoch ${now.epoch}, cut ${now.cut}${mirrored}. ${survival}`;
 }
