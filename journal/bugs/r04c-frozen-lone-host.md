@@ -24,7 +24,7 @@ right in both runs. It now says that of any age over 1.5 s, once no etcd member 
 Adding 2 s to each lone figure would cover the first, and overstate every figure that `test_clocks.py` holds to 0.2%.
 
 **Still open (K21).** `ALoneHostThatWasJustFrozenUnderstatesNoLag` shows 0.4 s for a minute. The cure is to answer each question only after a new exchange with another machine. Status, metrics and the page
-all take the node's state in one turn of its loop, and would each have to wait. With etcd's whole seconds it would still miss a short freeze. [A patch](../../experiments/open-bugs/compare-before-each-answer.patch) does that for `status`, with 300 ms of patience.
+all take the node's state in one turn of its loop, and would each have to wait. With etcd's whole seconds it would still miss a short freeze. A patch did that for `status`, with 300 ms of patience.
 The scenario and `FrozenHost.*` then passed. But a lone host's lag was unknown as soon as its etcd was stopped. By reading, it would always be unknown where etcd runs on the same machine.
 The node's own series in the metrics were not covered. Not kept.
 
@@ -51,3 +51,23 @@ in cuts that they had dated and not yet shipped.
 
 The fix above ended the second: the finder's script sees 7 wrong figures in place of 17, all in the first half second. **Left:** until it has surveyed again, a lookout serves its last view, aged by a clock that missed
 the freeze. To serve no lag from an earlier view would drop the series at each slow survey. `AFrozenNodesMetricsUnderstateNoLag` is a known bug's.
+
+## One rule for all three (K21, N134, N139)
+
+**An age stands only if another machine's clock was read after the question.** That replaces "only while alone", and the rows above that are left open.
+
+| Option | Verdict |
+|---|---|
+| One elapsed time for the site, which each beat carries and each node raises | It would survive restarts, and measure the freeze. But one clock that jumps ahead would move every node's for good, and each stored moment would need a new format. |
+| Ask etcd before each answer | The patch above. Whole seconds, and nothing where etcd is stopped or on the same machine. |
+| Ask two nodes' boot clocks, and etcd only for want of them | Chosen. It sees 50 ms plus a round trip, in a site of any size. |
+
+`node::PeerClocks` keeps a channel to the next two nodes of the site, or else to the other site's first. A status waits 0.4 s for one clock, and 0.1 s for the second, as two guests of one hypervisor freeze together.
+A lookout asks the same before it serves an aged view, so a slow survey still drops no series.
+`ship::PeerClock` remembers the standby's last stamp before a jump, and dates earlier cuts by it. That covers source hosts that froze with a backlog.
+
+**Tests.** `JustFrozen.*`, `FrozenInTurn.*` and `Lookout.ThatWasJustFrozenUnderstatesNoLag`. Three of them were the known bugs' tests.
+
+**Cost.** Each node sends four small messages a second. A status takes one more round trip, which in a site of one or two nodes crosses the link. A host that reaches no other machine shows no lag.
+
+**Left.** A freeze while the node is stopped, or of all the machines that it compares with: nothing then saw the time pass.

@@ -8,21 +8,6 @@ def test_no_cut_passes_a_seal_that_was_broken_unseen() -> None:
     check_scenario("NoCutPassesASealThatWasBrokenWhileItsPeersLackedEtcd")
 
 
-@shows("K21: a lone host that was just frozen understates the lag.")
-def test_a_frozen_lone_host_understates_no_lag() -> None:
-    check_scenario("ALoneHostThatWasJustFrozenUnderstatesNoLag")
-
-
-@shows("N134: two nodes of a site of over three that freeze in turn understate the lag.")
-def test_two_frozen_nodes_of_a_large_site_understate_no_lag() -> None:
-    check_scenario("TwoFrozenNodesOfALargeSiteUnderstateNoLag")
-
-
-@shows("N139: just after a freeze, a node's metrics understate the lag.")
-def test_a_frozen_nodes_metrics_understate_no_lag() -> None:
-    check_scenario("AFrozenNodesMetricsUnderstateNoLag")
-
-
 @shows("K47: in a site of two, a host that is over 250 ms away holds the whole image back.")
 def test_a_far_host_of_two_holds_no_image_back() -> None:
     check_scenario("AFarHostOfTwoHoldsNoImageBack")

@@ -1,59 +1,8 @@
 // Faults that look like something else to the nodes. test_open_unwatched.py says why each fails.
-#include "monitor/lookout.h"
 #include "simulator/tests/scenario.h"
 
 namespace tidemark::simulator {
 namespace {
-
-TEST(KnownBug, ALoneHostThatWasJustFrozenUnderstatesNoLag) {
-  Cluster cluster(1, kOnePair);
-  ASSERT_OK(cluster.start(kLight));
-  ASSERT_OK(cluster.catch_up());
-  cluster.run_for(2s);
-  cluster.network().partition("east", "west");
-  cluster.machine("west-0").pause();
-  cluster.machine("west-0").clock().freeze(1min);
-  cluster.run_for(1min);
-  cluster.world().etcd("west").faults().down = true;
-  cluster.machine("west-0").resume();
-  SCOPED_TRACE("the promise");
-  EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h), 1min);
-}
-
-TEST(KnownBug, TwoFrozenNodesOfALargeSiteUnderstateNoLag) {
-  Cluster cluster(1, Shape{.west_nodes = 4});
-  ASSERT_OK(cluster.start(kLight));
-  ASSERT_OK(cluster.catch_up());
-  cluster.network().partition("east", "west");
-  for (const char* node : {"west-0", "west-1"}) {
-    cluster.run_for(2s);
-    cluster.machine(node).pause();
-    cluster.machine(node).clock().freeze(10s);
-    cluster.run_for(10s);
-    cluster.machine(node).resume();
-  }
-  cluster.run_for(3s);
-  SCOPED_TRACE("the promise");
-  EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h), 27s);
-}
-
-TEST(KnownBug, AFrozenNodesMetricsUnderstateNoLag) {
-  Cluster cluster(1, kTwoShards);
-  ASSERT_OK(cluster.start(kLight));
-  fake::Machine& machine = cluster.machine("west-0");
-  config::Config config = cluster.config();
-  config.nodes.at("west-0").http_address.emplace();
-  monitor::Lookout lookout(machine.env(), config, config.nodes.at("west-0"), [](monitor::View&) {});
-  cluster.network().partition("east", "west");
-  cluster.run_for(3s);
-  machine.pause();
-  machine.clock().freeze(1min);
-  cluster.run_for(1min);
-  machine.resume();
-  const monitor::View view = lookout.look(monitor::Lookout::Viewer::kScraper);
-  SCOPED_TRACE("the promise");
-  EXPECT_GE(view.outlook ? view.outlook->here.lag.value_or(1h) : 1h, 1min);
-}
 
 TEST(KnownBug, NoCutPassesASealThatWasBrokenWhileItsPeersLackedEtcd) {
   Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff, .start_unconfirmed = true});

@@ -1,16 +1,17 @@
-// Notices that this machine's clocks have stood still, as in a frozen virtual machine, by the wall
-// clocks of etcd's members and by a forward step of its own. Loop thread only.
+// Notices that this machine's clocks have stood still, as in a frozen virtual machine: by two other
+// nodes' boot clocks, by the wall clocks of etcd's members, and by a forward step of its own.
+// Loop thread only.
 //
-// A wall clock may also step for other reasons. So this measures nothing: it only withdraws the
-// ages that span such a moment. The last one is kept in a file, as ages outlast the process.
-// While no clock on another machine answers, nothing could show a freeze, so no age stands for
-// long.
+// Invariant: an age stands only if another machine's clock has been read since the question, and
+// nothing has jumped within that age. A wall clock may also step for other reasons. So this
+// measures nothing: it only puts ages in doubt. The last jump is kept in a file, as ages outlast
+// the process.
 #pragma once
 
+#include <list>
 #include <map>
 
-#include "config/config.h"
-#include "env/env.h"
+#include "node/peer_clocks.h"
 #include "status/admin.pb.h"
 
 namespace tidemark::node {
@@ -20,8 +21,11 @@ class LostTime {
   // The references outlive it. Reads the file, which blocks.
   LostTime(env::Env env, const config::Config& config, const config::Node& self);
 
-  std::optional<Nanos> since_last_jump() const;
-  void withdraw_ages(admin::proto::ShardStatus& status) const;
+  // Reads the other clocks anew. `done` runs within half a second, and may not destroy this.
+  void compare(Callback<> done);
+  // An age of this much or more is in doubt. It is zero if no other clock was read since then.
+  std::optional<Nanos> doubted_from(Nanos asked_at) const;
+  void doubt_ages(admin::proto::NodeStatus& status, Nanos asked_at) const;
 
  private:
   // Another clock showed under `time` when this machine's boot clock showed `at`.
@@ -29,28 +33,46 @@ class LostTime {
     Nanos time{};
     Nanos at{};
 
-    bool is_outrun_by(Nanos later_time, Nanos now) const;
+    // The two clocks' speeds differ by at most one part in `divisor`.
+    bool is_outrun_by(Nanos later_time, Nanos now, std::int64_t divisor) const;
+  };
+  struct Peer {
+    std::uint64_t boot_id = 0;
+    Reading last;
   };
   struct Member {
     std::optional<Reading> last;
-    bool is_asked = false;
+    std::optional<Nanos> asked_at;  // Until it answers.
+  };
+  struct Question {
+    Nanos asked_at{};
+    Callback<> done;
   };
 
   void look();
-  void ask(std::size_t index);
+  void ask_members();
+  void ask_member(std::size_t index);
+  void take(const std::string& node, const ship::proto::Moment& moment, Nanos asked_at);
+  void cover(Nanos from, Nanos to);
+  bool awaits_a_member() const;
+  void answer();
   Reading own_reading() const;
   bool has_stepped() const;
-  void note(const std::string& witness);
+  void note(const std::string& cause);
 
   env::Env env_;
   const config::Config& config_;
   const config::Node& self_;
   std::string path_;
   std::optional<Nanos> noticed_at_;
-  Nanos compared_at_{};  // With a clock on another machine, or else when it started.
+  std::optional<Nanos> compared_at_;  // With a clock on another machine.
   Reading own_;
+  std::map<std::string, Peer> peers_;
   std::map<std::size_t, Member> members_;
+  std::list<Question> questions_;  // Oldest first.
+  PeerClocks clocks_;
   std::unique_ptr<env::Timer> timer_;
+  std::unique_ptr<env::Timer> answer_timer_;
   std::unique_ptr<env::Worker> worker_;  // From the first time that it saves.
   Lifetime lifetime_;
 };

@@ -28,6 +28,7 @@ constexpr Nanos kLongestWaitForEtcd = 700ms;  // Less than a command waits for a
 constexpr Nanos kWaitForTheOrder = 9s;  // After a vote without etcd. Commits pause for longer.
 constexpr Nanos kStopRetryDelay = 5ms;
 constexpr std::size_t kMaxEarlyRequests = 1024;
+constexpr Nanos kLongestUncompared = 1500ms;  // For a status that was not asked for by itself.
 constexpr const char* kTrialKey = "trial";
 
 }  // namespace
@@ -365,7 +366,8 @@ bool Node::is_worth_keeping(const std::string& name) const {
          name == shard->second->drill_export(shard->first);
 }
 
-admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
+admin::proto::NodeStatus Node::status(const wire::SiteRecord& known,
+                                      std::optional<Nanos> asked_at) const {
   admin::proto::NodeStatus status;
   *status.mutable_record() = record();
   if (const auto again = wire::unpack<wire::Epoch>(keeper_.edition().signed_epoch());
@@ -413,19 +415,15 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known) const {
     status.set_has_only_its_disk(membership_->has_only_its_disk());
   }
   if (source_) source_->describe(status);
-  if (const auto since = lost_time_ ? lost_time_->since_last_jump() : std::nullopt) {
-    status.set_since_clock_jump_ns(since->count());
-  }
-  // Otherwise the site's figure rests on a second host.
-  if (lost_time_ && is_alone()) {
-    for (auto& shard : *status.mutable_shards()) lost_time_->withdraw_ages(shard);
-  }
+  if (lost_time_)
+    lost_time_->doubt_ages(status, asked_at.value_or(env_.clock.boot() - kLongestUncompared));
   return status;
 }
 
-bool Node::is_alone() const {
-  return std::ranges::none_of(config_.nodes_of(self_.site), [this](const std::string& node) {
-    return node != self_.name && membership_->knows_to_be_running(node);
+void Node::check_clock(Callback<std::optional<Nanos>> done) {
+  if (!lost_time_) return done(std::nullopt);
+  lost_time_->compare([this, asked_at = env_.clock.boot(), done = std::move(done)]() mutable {
+    done(lost_time_->doubted_from(asked_at));
   });
 }
 
@@ -437,8 +435,8 @@ void Node::take_early_requests() {
 }
 
 void Node::answer(wire::CallerId caller, std::uint64_t id, const wire::SiteRecord& known,
-                  const admin::proto::NodeStatus& more) {
-  admin::proto::NodeStatus answer = status(known);
+                  const admin::proto::NodeStatus& more, std::optional<Nanos> asked_at) {
+  admin::proto::NodeStatus answer = status(known, asked_at);
   answer.set_id(id);
   answer.MergeFrom(more);
   admin_.send(caller, wire::pack(answer));
@@ -494,6 +492,10 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
     }
   } else if (request.is_without_etcd() && membership_ && !membership_->allow_release()) {
     refusal = "it may yet take the order of a promotion";
+  } else if (lost_time_) {
+    return lost_time_->compare([this, caller, request, asked_at = env_.clock.boot()] {
+      if (admin_.has(caller)) answer(caller, request.id(), request.known(), {}, asked_at);
+    });
   }
   admin::proto::NodeStatus more;
   more.set_refusal(refusal);

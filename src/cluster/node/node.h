@@ -56,7 +56,11 @@ class Node : public nbd::Catalog {
 
   std::vector<std::string> names() const override;
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
-  admin::proto::NodeStatus status(const wire::SiteRecord& known) const;
+  // Its ages are in doubt unless another machine's clock has been read since `asked_at`.
+  admin::proto::NodeStatus status(const wire::SiteRecord& known,
+                                  std::optional<Nanos> asked_at = {}) const;
+  // Reads other machines' clocks, and gives the least age that is then in doubt.
+  void check_clock(Callback<std::optional<Nanos>> done);
   const wire::SiteRecord& record() const;
   std::optional<Stop> why_stopped(const std::string& shard) const {
     return shards_.contains(shard) ? shards_.at(shard)->why_stopped() : std::nullopt;
@@ -87,10 +91,9 @@ class Node : public nbd::Catalog {
   source::SourceSite& source();
   void on_request(wire::CallerId caller, const admin::proto::Request& request);
   void take_early_requests();
-  bool is_alone() const;  // No other node of its site is known to run.
   // With its status, and the fields that `more` has.
   void answer(wire::CallerId caller, std::uint64_t id, const wire::SiteRecord& known,
-              const admin::proto::NodeStatus& more);
+              const admin::proto::NodeStatus& more, std::optional<Nanos> asked_at = {});
   void vote(wire::CallerId caller, const admin::proto::Request& request);
   void try_etcd(wire::CallerId caller, const admin::proto::Request& request);
   void obey(const admin::proto::Request& order, const std::string& from);

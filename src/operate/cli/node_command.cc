@@ -124,11 +124,13 @@ Status run_node(const NodeOptions& options) {
       log.error("{}", claimed.error().message);
     }
     if (watch) return watch->resume();
+    auto describe = [&](monitor::View& view) {
+      view.own = host->node().status({});
+      view.usage = clients.by_volume();
+    };
+    auto check_clock = [&](auto done) { host->node().check_clock(std::move(done)); };
     auto started =
-        monitor::Watch::start(world, session.config(), self.name, [&](monitor::View& view) {
-          view.own = host->node().status({});
-          view.usage = clients.by_volume();
-        });
+        monitor::Watch::start(world, session.config(), self.name, {describe, check_clock});
     if (started) watch = std::move(*started);
     if (!started) std::ignore = end_on_failure(std::unexpected(started.error()));
   };

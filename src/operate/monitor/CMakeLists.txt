@@ -1,7 +1,8 @@
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET prometheus-cpp-core)
 tidemark_subsystem(
   USES tm_admin tm_nbd tm_os Boost::headers nlohmann_json::nlohmann_json PkgConfig::prometheus
-       Threads::Threads)
+       Threads::Threads
+  TESTS_USE tm_simulator)
 target_compile_definitions(tm_monitor PRIVATE TIDEMARK_VERSION="${TIDEMARK_VERSION}")
 
 # The page's files become string literals.

@@ -15,11 +15,11 @@ constexpr Nanos kPageLingers = 2min;
 }  // namespace
 
 Lookout::Lookout(env::Env env, const config::Config& config, const config::Node& node,
-                 Describe describe)
+                 Sources sources)
     : env_(env),
       config_(config),
       node_(node),
-      describe_(std::move(describe)),
+      sources_(std::move(sources)),
       is_permanent_(std::ranges::count(lookouts_of(config, node.site), node.name) > 0),
       view_(own_view()),
       tick_(env.loop.timer([this] { refresh(); })),
@@ -30,7 +30,7 @@ Lookout::Lookout(env::Env env, const config::Config& config, const config::Node&
 std::shared_ptr<View> Lookout::own_view() const {
   auto view = std::make_shared<View>();
   view->now = view->own_at = env_.clock.boot();
-  describe_(*view);
+  sources_.describe(*view);
   return view;
 }
 
@@ -48,8 +48,11 @@ View Lookout::look(Viewer viewer) {
   // The last view may be from before a freeze, and a lease have run out since.
   const auto holding = knows_what_is_served(lock) ? std::optional(holding_) : std::nullopt;
   const std::shared_ptr<const View> last = view_;
+  const Nanos surveyed_at = last->outlook ? last->outlook->seen.here.answers->asked_at : now;
+  const bool can_be_aged = surveyed_at >= now || has_run_since(surveyed_at, lock);
   lock.unlock();
   View view = last->aged_to(env_.clock.boot());
+  if (!can_be_aged) view.forget_lags();
   for (admin::proto::ShardStatus& shard : *view.own.mutable_shards()) {
     if (shard.phase() != admin::proto::ShardStatus::SERVING) continue;
     if (!holding || holding->contains(shard.name())) shard.set_holds_writes(true);
@@ -57,6 +60,22 @@ View Lookout::look(Viewer viewer) {
   // Otherwise series would come and go with the page's readers.
   if (viewer == Viewer::kScraper && !is_permanent_) view.outlook.reset();
   return view;
+}
+
+bool Lookout::has_run_since(Nanos then, std::unique_lock<std::mutex>& lock) {
+  if (std::exchange(is_check_wanted_, true)) return false;
+  env_.loop.post(lifetime_.guard([this] { check_clock(); }));
+  renewed_.wait_for(lock, kPatience, [this] { return !is_check_wanted_ || is_closed_; });
+  return !is_check_wanted_ && frozen_at_ < then;
+}
+
+void Lookout::check_clock() {
+  sources_.check_clock(lifetime_.guard([this](std::optional<Nanos> doubted) {
+    const std::scoped_lock lock(mutex_);
+    frozen_at_ = doubted.transform([this](Nanos age) { return env_.clock.boot() - age; });
+    is_check_wanted_ = false;
+    renewed_.notify_all();
+  }));
 }
 
 Timeline Lookout::timeline() const {

@@ -14,10 +14,11 @@ namespace tidemark::monitor {
 
 class Lookout {
  public:
-  Lookout(env::Env env, const config::Config& config, const config::Node& node, Describe describe);
+  Lookout(env::Env env, const config::Config& config, const config::Node& node, Sources sources);
 
   // These three are for any thread but the loop's, which must be done before this is destroyed.
   // A look waits up to half a second for a new view, and otherwise gives the last one, aged.
+  // That has no lag unless another machine shows that this one has not been frozen since.
   enum class Viewer { kScraper, kPage };
   View look(Viewer viewer);
   Timeline timeline() const;
@@ -29,6 +30,8 @@ class Lookout {
  private:
   std::shared_ptr<View> own_view() const;
   void refresh();
+  bool has_run_since(Nanos then, std::unique_lock<std::mutex>& lock);
+  void check_clock();
   bool knows_what_is_served(std::unique_lock<std::mutex>& lock);
   void refresh_served();
   bool should_survey();
@@ -37,7 +40,7 @@ class Lookout {
   env::Env env_;
   const config::Config& config_;
   const config::Node& node_;
-  Describe describe_;
+  Sources sources_;
   const bool is_permanent_;
 
   mutable std::mutex mutex_;  // For this group. Held only to copy.
@@ -48,6 +51,8 @@ class Lookout {
   Nanos wanted_at_{};  // When a look last waited. Other requests get their turn after that.
   bool is_wanted_ = false;
   bool is_closed_ = false;
+  bool is_check_wanted_ = false;
+  std::optional<Nanos> frozen_at_;  // At the latest, as of the last check.
   std::set<std::string> served_;
   std::set<std::string> holding_;  // Shards.
   Nanos served_at_{};

@@ -10,6 +10,12 @@ constexpr Nanos kLeastStep = 1500ms;
 constexpr Nanos kMemory = 1h;
 constexpr std::size_t kLookouts = 2;
 
+std::vector<std::optional<Nanos>*> lags_of(status::Outlook& outlook) {
+  std::vector lags{&outlook.here.lag, &outlook.here.second_copy_lag, &outlook.unconfirmed_lag};
+  if (outlook.here.newest) lags.push_back(&outlook.here.newest->lag);
+  return lags;
+}
+
 }  // namespace
 
 View View::aged_to(Nanos time) const {
@@ -20,13 +26,15 @@ View View::aged_to(Nanos time) const {
     aged.outlook.reset();
     return aged;
   }
-  status::SiteStatus& here = aged.outlook->here;
-  for (std::optional<Nanos>* lag :
-       {&here.lag, &here.second_copy_lag, &aged.outlook->unconfirmed_lag,
-        here.newest ? &here.newest->lag : nullptr}) {
-    if (lag != nullptr && *lag) **lag += time - now;
+  for (std::optional<Nanos>* lag : lags_of(*aged.outlook)) {
+    if (*lag) **lag += time - now;
   }
   return aged;
+}
+
+void View::forget_lags() {
+  if (!outlook) return;
+  for (std::optional<Nanos>* lag : lags_of(*outlook)) lag->reset();
 }
 
 void Timeline::add(const status::Outlook& outlook) {

@@ -21,6 +21,7 @@ struct View {
   // Moves `now` on. The lag grows by as much, since no cut may have been committed meanwhile, and
   // an outlook that is over 10 s old is dropped.
   View aged_to(Nanos time) const;
+  void forget_lags();
 };
 
 // The last hour, in steps of about 2 s.

@@ -24,8 +24,8 @@ constexpr std::string_view kServes = "/serves/";
 
 class Service final : public Watch {
  public:
-  Service(env::Env env, const config::Config& config, std::string node, Describe describe)
-      : env_(env), config_(config), name_(std::move(node)), describe_(std::move(describe)) {
+  Service(env::Env env, const config::Config& config, std::string node, Sources sources)
+      : env_(env), config_(config), name_(std::move(node)), sources_(std::move(sources)) {
     look_out();
   }
   ~Service() override { lookout_->close(); }
@@ -51,7 +51,7 @@ class Service final : public Watch {
 
  private:
   const config::Node& node() const { return config_.nodes.at(name_); }
-  void look_out() { lookout_ = std::make_unique<Lookout>(env_, config_, node(), describe_); }
+  void look_out() { lookout_ = std::make_unique<Lookout>(env_, config_, node(), sources_); }
 
   std::optional<Document> answer(std::string_view path) {
     if (path == "/") return Document{"text/html", kHtml};
@@ -76,7 +76,7 @@ class Service final : public Watch {
   env::Env env_;
   const config::Config& config_;
   const std::string name_;
-  Describe describe_;
+  Sources sources_;
   std::mutex answering_;  // Held to read the config off the loop, and while it changes.
   std::unique_ptr<Lookout> lookout_;
   std::unique_ptr<HttpServer> server_;  // Last: its thread uses the rest.
@@ -85,9 +85,9 @@ class Service final : public Watch {
 }  // namespace
 
 Result<std::unique_ptr<Watch>> Watch::start(env::Env env, const config::Config& config,
-                                            const std::string& node, Describe describe) {
+                                            const std::string& node, Sources sources) {
   if (!config.nodes.at(node).http_address) return nullptr;
-  auto service = std::make_unique<Service>(env, config, node, std::move(describe));
+  auto service = std::make_unique<Service>(env, config, node, std::move(sources));
   TRY(service->listen());
   return service;
 }

@@ -3,9 +3,13 @@
 // The standby stamps each ack as it sends it, so when the ack arrives the standby's clock shows at
 // least that. Time spent in a queue, either way, can then only make a cut look older.
 // The best recent stamp is used, so a clock that jumps or stalls misleads for a second at most.
+// A stamp that is far ahead of the last may mean that this machine was frozen in between. Earlier
+// moments then go by the last stamp, as this clock takes them to be more recent than they are.
 #pragma once
 
+#include <map>
 #include <optional>
+#include <vector>
 
 #include "ship/cut_list.h"
 #include "ship/protocol.h"
@@ -15,29 +19,26 @@ namespace tidemark::ship {
 
 class PeerClock {
  public:
-  void observe(const proto::Moment& stamp, Nanos arrived) {
-    const bool keep_old = best_ && best_->stamp.boot_id() == stamp.boot_id() &&
-                          arrived - best_->arrived < kOldestSample &&
-                          at_least(arrived).boot_ns() > stamp.boot_ns();
-    if (!keep_old) best_ = {stamp, arrived};
-  }
+  void observe(const proto::Moment& stamp, Nanos arrived);
+  void forget_the_best() { best_.reset(); }  // The next stamp may be another machine's.
 
-  // Needs one observation.
-  proto::Moment at_least(Nanos local) const {
-    const Nanos apart = local - best_->arrived;
-    proto::Moment moment = best_->stamp;
-    moment.set_boot_ns(moment.boot_ns() + (apart - abs(apart) / kDriftDivisor).count());
-    return moment;
-  }
+  proto::Moment at_least(Nanos local) const;  // Needs one observation.
 
  private:
-  static constexpr Nanos kOldestSample = 1s;
-
   struct Sample {
     proto::Moment stamp;
     Nanos arrived{};
+
+    Nanos least_at(Nanos local) const;
   };
+  struct Jump {
+    Sample before;
+    Nanos noticed_at{};
+  };
+
   std::optional<Sample> best_;
+  std::map<std::uint64_t, Sample> last_best_;  // By boot id.
+  std::vector<Jump> jumps_;                    // Oldest first.
 };
 
 inline proto::DatedCut dated(const cut::CompleteCut& cut, const env::Clock& own,

@@ -54,7 +54,7 @@ void Sender::on_progress() {
   outbox_.make_room(transmitter_ ? std::optional(transmitter_->position()) : std::nullopt);
 }
 
-void Sender::on_dial() { standby_clock_ = {}; }
+void Sender::on_dial() { standby_clock_.forget_the_best(); }
 
 void Sender::on_message(proto::ToSource message) {
   if (message.has_digests() && resume_) {

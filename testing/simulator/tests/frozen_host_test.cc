@@ -83,8 +83,68 @@ TEST_P(FrozenHost, IsNoWitnessForAnotherThatFreezesLater) {
 
 INSTANTIATE_TEST_SUITE_P(EitherSite, FrozenHost, testing::Values("east", "west"));
 
+TEST(JustFrozen, ALoneHostUnderstatesNoLag) {
+  Cluster cluster(1, kOnePair);
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.run_for(2s);
+  cluster.network().partition("east", "west");
+  cluster.machine("west-0").pause();
+  cluster.machine("west-0").clock().freeze(1min);
+  cluster.run_for(1min);
+  cluster.world().etcd("west").faults().down = true;
+  cluster.machine("west-0").resume();
+  EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h), 1min);
+}
+
+TEST(FrozenInTurn, TwoNodesOfALargeSiteUnderstateNoLag) {
+  Cluster cluster(1, Shape{.west_nodes = 4});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.network().partition("east", "west");
+  for (const char* node : {"west-0", "west-1"}) {
+    cluster.run_for(2s);
+    cluster.machine(node).pause();
+    cluster.machine(node).clock().freeze(10s);
+    cluster.run_for(10s);
+    cluster.machine(node).resume();
+  }
+  cluster.run_for(3s);
+  EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h), 27s);
+}
+
+TEST(FrozenInTurn, TwoNodesUnderstateNoLagThoughEachLostUnderASecond) {
+  Cluster cluster(1, kTwoShards);
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.network().partition("east", "west");
+  for (const char* node : {"west-0", "west-1"}) {
+    cluster.run_for(2s);
+    cluster.machine(node).pause();
+    cluster.machine(node).clock().freeze(700ms);
+    cluster.run_for(700ms);
+    cluster.machine(node).resume();
+  }
+  EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h), 5400ms);
+}
+
+TEST(JustFrozen, TwoNodesOfOneHypervisorUnderstateNoLag) {
+  Cluster cluster(1, Shape{.west_nodes = 3});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.network().partition("east", "west");
+  cluster.run_for(2s);
+  for (const char* node : {"west-0", "west-1"}) {
+    cluster.machine(node).pause();
+    cluster.machine(node).clock().freeze(8s);
+  }
+  cluster.run_for(8s);
+  for (const char* node : {"west-0", "west-1"}) cluster.machine(node).resume();
+  EXPECT_GE(cluster.fresh_status("west").lag.value_or(1h), 10s);
+}
+
 // The cuts that it had marked before then cross slowly, dated by a clock that lacks a minute.
-void freeze_with_a_backlog(Cluster& cluster, const std::string& node) {
+void freeze_with_a_backlog(Cluster& cluster, const std::vector<std::string>& nodes) {
   cluster.traffic().start(
       {.chain_gap = 50ms, .longest_chain = 5, .bulk_bytes_per_second = 256 * kKiB});
   cluster.run_for(2s);
@@ -92,10 +152,12 @@ void freeze_with_a_backlog(Cluster& cluster, const std::string& node) {
   cluster.run_for(1200ms);
   cluster.traffic().stop();
   cluster.run_for(50ms);
-  cluster.machine(node).pause();
-  cluster.machine(node).clock().freeze(1min);
-  cluster.run_for(1min);
-  cluster.machine(node).resume();
+  for (const std::string& node : nodes) {
+    cluster.machine(node).pause();
+    cluster.machine(node).clock().freeze(1min);
+    cluster.run_for(1min);
+    cluster.machine(node).resume();
+  }
   cluster.network().between_sites().bytes_per_second = 64 * kKiB;
   cluster.network().heal_all();
   for (int look = 0; look < 40; ++look) {
@@ -117,7 +179,7 @@ TEST(FrozenOwner, OfTwoShardsCountsAsOneClock) {
   ASSERT_OK(cluster.rejoin("east"));
   ASSERT_OK(cluster.catch_up());
   ASSERT_EQ(cluster.fresh_status("east").epoch.owners().at("s0"), "west-1");
-  freeze_with_a_backlog(cluster, "west-1");
+  freeze_with_a_backlog(cluster, {"west-1"});
 }
 
 TEST(FrozenOwner, ThatStandsInForAnotherCountsAsOneClock) {
@@ -127,7 +189,15 @@ TEST(FrozenOwner, ThatStandsInForAnotherCountsAsOneClock) {
   const std::string leader = cluster.fresh_status("east").leader;
   cluster.hosts().stop(leader == "east-0" ? "east-1" : "east-0");
   cluster.run_for(4s);
-  freeze_with_a_backlog(cluster, leader);
+  freeze_with_a_backlog(cluster, {leader});
+}
+
+// date-by-the-clock-before-a-freeze
+TEST(FrozenInTurn, EverySourceHostDatesItsBacklogEarlyEnough) {
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  freeze_with_a_backlog(cluster, cluster.config().nodes_of("east"));
 }
 
 }  // namespace
