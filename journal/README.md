@@ -13,6 +13,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Chaos on real processes](decisions/chaos.md)
 - [The checker and its load](decisions/checker.md)
 - [Checksums at rest](decisions/checksums.md)
+- [CI: how labs and compilers share a machine](decisions/ci.md)
 - [Commands in the simulator's random runs](decisions/commands-in-simulation.md)
 - [Comparing two copies by their checksum trees](decisions/comparer.md)
 - [Compression](decisions/compression.md)
@@ -119,6 +120,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A shard that waits for a dead standby node blocks `rejoin` for every database](bugs/awaited-dead-node-blocks-rejoin.md)
 - [A backup hung on a silent host, and a long chain could not be opened](bugs/backup-hangs-or-outgrows-its-chain.md)
 - [A backup exited 0 after its disk had failed a write (N2)](bugs/backup-hides-a-failed-write.md)
+- [N147: the manual's restore of a backup exited 0 with a mix](bugs/backup-restores-a-mix.md)
 - [The backup's timer failed after a switchover, and skipped a night each spring](bugs/backups-timer.md)
 - [With both promoted copies lost, a restore blanked what the deposed site still had](bugs/both-promoted-copies-lost.md)
 - [Three seconds of a full disk ended the oldest snapshot](bugs/briefly-full-disk-ends-a-snapshot.md)
@@ -197,6 +199,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [H16: with etcd down, a stall used up a neighbour for good](bugs/h16-stall-uses-up-a-neighbour.md)
 - [Half a rollback could be served, and its snapshots lost](bugs/half-a-rollback.md)
 - [`status` promised handovers that a lost host did not get (N21, N98)](bugs/handover-promised-before-mirrors.md)
+- [N157: an heir that was still applying trims never served](bugs/heir-hangs-after-many-trims.md)
 - [A full history passed `history.size` between two checks](bugs/history-passes-its-size.md)
 - [`qemu-img convert` of an export left out flushed writes](bugs/holes-inside-a-sector.md)
 - [A block that was being written in part escaped the comparison of copies](bugs/hot-block-escapes-the-comparison.md)
@@ -434,6 +437,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A starved standby copy kept the stream, and held the whole image back](bugs/starved-copy-keeps-the-stream.md)
 - [`status` buried the wait for `confirm` (K37)](bugs/status-buries-the-wait-for-confirm.md)
 - [An old owner that stepped down zeroed an adopted file](bugs/stepping-down-wipes-an-adopted-file.md)
+- [N155: status promised survival to a group with no local copies](bugs/survival-without-handovers.md)
 - [`survives_one_loss` was true with one machine ailing](bugs/survives-one-loss-with-an-ailing-machine.md)
 - [After an interrupted switchover, all new writes lay on one disk (N7)](bugs/switchover-leaves-one-copy.md)
 - [A switchover lost the writes of a shard that was added while it drained](bugs/switchover-passes-over-a-new-shard.md)
@@ -512,4 +516,5 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [`status --watch` judged the other site by a look one interval old](bugs/watch-looks-too-early.md)
 - [Three places where a version of a block was dropped (K28)](bugs/what-marks-and-comparisons-dropped.md)
 - [`promote --image whole` left a database at two moments](bugs/whole-image-parts-a-database.md)
+- [N175: a host that woke from a freeze said that it served](bugs/woken-host-says-it-serves.md)
 - [Plain writes overflowed the superblock](bugs/writes-overflow-the-superblock.md)

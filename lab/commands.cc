@@ -116,6 +116,8 @@ void add_lab_options(CLI::App& command, Options& options) {
       ->type_name("TABLE.KEY=VALUE")
       ->allow_extra_args(false);
   command.add_flag("--split", options.split, "Put each database's volumes on different hosts");
+  command.add_flag("--status-pages", options.has_status_pages,
+                   "Let each node serve its status page");
   command.add_flag_callback(
       "--no-replication", [&options] { options.replicate = false; }, "Run only the east's nodes");
   add_link_options(command, options.link);

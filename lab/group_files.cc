@@ -44,6 +44,9 @@ toml::table describe_nodes(const Layout& layout, const Options& options) {
       if (options.racks) {
         node.insert("rack", fmt::format("rack-{}", index * *options.racks / members.size()));
       }
+      if (options.has_status_pages) {
+        node.insert("http_address", fmt::format("{}:{}", members[index].address, kHttpPort));
+      }
       nodes.insert(members[index].name, std::move(node));
     }
   }

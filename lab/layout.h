@@ -12,6 +12,7 @@ namespace tidemark::lab {
 
 inline constexpr int kEtcdMembers = 3;
 inline constexpr int kNodePort = 7400;
+inline constexpr int kHttpPort = 7403;
 inline constexpr int kEtcdClientPort = 2379;
 inline constexpr int kEtcdPeerPort = 2380;
 

@@ -17,6 +17,7 @@ struct Options {
   std::optional<int> racks;  // In each site. Each is a run of nodes.
   bool split = false;        // Puts each database's two volumes on different hosts.
   bool replicate = true;
+  bool has_status_pages = false;
   std::string volume_size = "1GiB";
   std::string journal_size = "64MiB";
   std::optional<std::string> save_size;

@@ -17,6 +17,11 @@ Status up(const Request& request) {
   TRY(lab);
   fmt::print("The lab is {}. Its config is {}\n", request.no_start ? "ready to start" : "up",
              lab->layout().config_file().string());
+  if (!request.options.has_status_pages) return {};
+  for (const Site site : kSites) {
+    fmt::print("The {}'s status page is http://{}:{}/\n", name_of(site),
+               lab->layout().nodes_of(site).front().address, kHttpPort);
+  }
   return {};
 }
 

@@ -210,7 +210,7 @@ def test_the_good_copy_outlasts_a_trials_shard_that_was_trusted(
     lab.promote()
     good = lab.volume_file("west-1", "mbx000", "db000.log")
     wait_until(lambda: not good.read_bytes().startswith(mail), "the good copy to be overwritten")
-    assert any(mail in kept.read_bytes() for kept in good.parents[2].glob("salvage/*/db000.log*"))
+    assert any(mail in kept.read_bytes() for kept in good.parents[1].glob("salvage/*/db000.log*"))
 
 
 def test_a_trial_under_the_same_authority_is_not_taken(lab: Lab) -> None:
