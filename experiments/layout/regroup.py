@@ -255,7 +255,8 @@ def rewrite_python(path: str, text: str) -> str:
     text = re.sub(r"^import (test_\w+)", lambda m: f"from {TOPIC_OF[m[1]]} import {m[1]}", text,
                   flags=re.M)
     if MOVES[path] != path:
-        text = text.replace("parents[1]", "parents[2]").replace(".parent.parent", ".parents[2]")
+        text = re.sub(r"(__file__\)(?:\.resolve\(\))?)\.(?:parents\[1\]|parent\.parent)",
+                      r"\1.parents[2]", text)
         text = re.sub(r"__file__\)\.parent\b", "__file__).parents[1]", text)
         text = text.replace("__file__).with_name(", "__file__).parent.with_name(")
     return rewrite_paths(text)

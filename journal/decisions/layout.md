@@ -14,3 +14,4 @@ The script qualifies types and constants. It leaves free functions to the compil
 The `CMakeLists.txt` files were edited apart. No string changed, so services such as `mend/SHARD` and the file `witness` keep their names.
 
 The whole logs of five seeds were the same before and after: 7, 42, 3 with moves, 5 with rollback, and 9 with a disaster.
+At first the script raised every `parents[1]` in a moved test, also where that meant the folder of a shard. That broke some 25 tests, which only a run showed.
