@@ -45,7 +45,8 @@ Nanos age_of(const pb::Checksums& record, Nanos now) {
 bool keep_up(const Volumes::Table& table, std::map<std::string, std::string>& troubles) {
   bool is_copying = false;
   for (const auto& [id, volume] : table) {
-    for (KeptFile* file : {&volume->file(), &volume->sums_file()}) {
+    for (KeptFile* file : {&volume->file(), &volume->sums_file(), volume->spare_sums_file()}) {
+      if (file == nullptr) continue;
       const Result<bool> has_more = file->keep_up();
       if (has_more && !*has_more) continue;
       if (!has_more) volume->doubt_files();

@@ -3,10 +3,11 @@
 namespace tidemark::store {
 
 SumTable::SumTable(const env::Clock& clock, std::shared_ptr<env::File> file,
-                   std::shared_ptr<SumPageCache> cache, Sum root, Hooks hooks)
+                   std::shared_ptr<env::File> spare, std::shared_ptr<SumPageCache> cache, Sum root,
+                   Hooks hooks)
     : file_(std::move(file)),
       hooks_(std::move(hooks)),
-      tree_(file_, std::move(cache),
+      tree_(file_, std::move(spare), std::move(cache),
             {clock, std::bind_front(&SumTable::guess_leaf, this),
              std::bind_front(&SumTable::unchanged_sum, this), hooks_.on_healed}),
       root_(root) {}

@@ -17,7 +17,8 @@ class SumTable {
   };
 
   SumTable(const env::Clock& clock, std::shared_ptr<env::File> file,
-           std::shared_ptr<SumPageCache> cache, Sum root, Hooks hooks);
+           std::shared_ptr<env::File> spare, std::shared_ptr<SumPageCache> cache, Sum root,
+           Hooks hooks);
 
   // Fails with kPageInDoubt below such a page.
   Status get(std::uint64_t first, std::span<Sum> out, SumTree::Wait wait = SumTree::Wait::kYes);

@@ -172,6 +172,7 @@ Result<Sum> SumTree::merge_below(const Node& node, std::span<const SumRun> runs)
     std::ignore = file_->allocate({node.offset(false), 2 * sizeof(SumPage)});
   TRY(file_->write(node.offset(slot), view_of(*page)));
   const Sum entry = entry_for(*page, slot);
+  write_spare({entry, node.level, node.first, node.place}, *page);
   cache_->keep(entry, page);
   return entry;
 }
@@ -185,9 +186,14 @@ Result<SumTree::Page> SumTree::restore(const Node& node) {
   const std::uint64_t offset = node.offset(node.entry.slot());
   auto page = std::make_shared<SumPage>();
   const Status read = file_->read(offset, bytes_of(*page));
-  if (read && is_named_by(*page, node.entry)) return page;
-  if (const Page cached = cache_->find(node.entry)) {
-    *page = *cached;
+  const Result<Page> spare = load_spare(node);
+  const bool has_spare = spare && *spare;
+  if (read && is_named_by(*page, node.entry)) {
+    if (!has_spare) write_spare(node, *page);
+    return page;
+  }
+  if (const Page known = has_spare ? *spare : cache_->find(node.entry)) {
+    *page = *known;
   } else if (node.entry == hopeless_) {
     return nullptr;
   } else if (!read || !correct_one_bit(*page, node.entry)) {
@@ -198,20 +204,33 @@ Result<SumTree::Page> SumTree::restore(const Node& node) {
       if (is_named_by(guess, node.entry)) *page = guess;
     }
     if (!is_named_by(*page, node.entry)) {
-      if (read && guesses) {
+      if (read && guesses && spare) {
         hopeless_ = node.entry;
       } else {
-        TRY(check_may_give_up(node, read ? guesses.error() : read.error()));
+        const Error& error = !read ? read.error() : !guesses ? guesses.error() : spare.error();
+        TRY(check_may_give_up(node, error));
       }
       return nullptr;
     }
   }
   doubts_.erase(node.place);
   cache_->keep(node.entry, page);
+  if (!has_spare) write_spare(node, *page);
   TRY(file_->write(offset, view_of(*page)));
   TRY(file_->sync());
   healing_.on_healed();
   return page;
+}
+
+Result<SumTree::Page> SumTree::load_spare(const Node& node) const {
+  if (!spare_ || !rule_holds("keep-each-checksum-page-twice")) return nullptr;
+  auto page = std::make_shared<SumPage>();
+  TRY(spare_->read(node.offset(node.entry.slot()), bytes_of(*page)));
+  return is_named_by(*page, node.entry) ? page : nullptr;
+}
+
+void SumTree::write_spare(const Node& node, const SumPage& page) {
+  if (spare_) std::ignore = spare_->write(node.offset(node.entry.slot()), view_of(page));
 }
 
 Status SumTree::check_may_give_up(const Node& node, const Error& read_error) {

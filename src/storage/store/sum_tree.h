@@ -4,6 +4,9 @@
 //
 // Invariant: each page has two slots, and merge() writes only those that its root does not name.
 //
+// A second file, the *spare*, has each page again at the same offset. Only a page's hash vouches
+// for it there, so the spare may lack any, and no failure of it stops the tree. heal() fills it in.
+//
 // A page counts as lost only once heal() has failed to find it. While a read error may be the
 // cause, the page is *in doubt* instead, and whatever would give it up fails with kPageInDoubt.
 #pragma once
@@ -96,8 +99,13 @@ class SumTree {
     Sum entry;  // That would name it.
   };
 
-  SumTree(std::shared_ptr<env::File> file, std::shared_ptr<SumPageCache> cache, Healing healing)
-      : file_(std::move(file)), cache_(std::move(cache)), healing_(std::move(healing)) {}
+  // `spare` may be null.
+  SumTree(std::shared_ptr<env::File> file, std::shared_ptr<env::File> spare,
+          std::shared_ptr<SumPageCache> cache, Healing healing)
+      : file_(std::move(file)),
+        spare_(std::move(spare)),
+        cache_(std::move(cache)),
+        healing_(std::move(healing)) {}
 
   // None if a page above `block` needs heal(). With kNo, it fails where it would wait for the
   // device.
@@ -126,12 +134,15 @@ class SumTree {
   };
 
   Result<Page> restore(const Node& node);
+  Result<Page> load_spare(const Node& node) const;  // Null if it has another page there.
+  void write_spare(const Node& node, const SumPage& page);
   Status check_may_give_up(const Node& node, const Error& read_error);
   bool fails_everywhere() const;
   void prefetch_level(const Node& node, int level, std::span<const SumRun> runs) const;
   Result<Sum> merge_below(const Node& node, std::span<const SumRun> runs);
 
   std::shared_ptr<env::File> file_;
+  std::shared_ptr<env::File> spare_;
   std::shared_ptr<SumPageCache> cache_;
   Healing healing_;
   std::map<std::uint64_t, Doubt> doubts_;  // By place.

@@ -54,7 +54,8 @@ Volume::Volume(const env::Clock& clock, Parts parts)
       size_(parts.size),
       file_(std::move(parts.file)),
       sums_file_(std::move(parts.sums_file)),
-      sums_(clock, sums_file_, std::move(parts.cache), Sum{parts.record.root()},
+      spare_sums_file_(std::move(parts.spare_sums_file)),
+      sums_(clock, sums_file_, spare_sums_file_, std::move(parts.cache), Sum{parts.record.root()},
             {std::bind_front(&Volume::read_raw, this),
              [this] {
                ++tally_->found;

@@ -49,6 +49,7 @@ class Volume {
     std::uint64_t size = 0;
     std::shared_ptr<KeptFile> file;
     std::shared_ptr<KeptFile> sums_file;
+    std::shared_ptr<KeptFile> spare_sums_file;  // May be null.
     pb::Checksums record;
     std::shared_ptr<SumPageCache> cache;
     std::shared_ptr<BlockTally> tally;
@@ -77,6 +78,7 @@ class Volume {
   Strangers& strangers() { return *strangers_; }
   KeptFile& file() { return *file_; }
   KeptFile& sums_file() { return *sums_file_; }
+  KeptFile* spare_sums_file() { return spare_sums_file_.get(); }
   SumTable& sums() { return sums_; }
   std::vector<SumRun> bad_runs(std::uint64_t from_block, std::size_t max_runs) const;
   std::uint64_t bad_blocks() const { return bad_blocks_; }
@@ -181,6 +183,7 @@ class Volume {
   std::atomic<std::uint64_t> size_;
   const std::shared_ptr<KeptFile> file_;
   const std::shared_ptr<KeptFile> sums_file_;
+  const std::shared_ptr<KeptFile> spare_sums_file_;
   SumTable sums_;
   const std::shared_ptr<BlockTally> tally_;
   const std::shared_ptr<Strangers> strangers_;

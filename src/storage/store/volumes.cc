@@ -272,10 +272,14 @@ Status Volumes::make_durable(Snapshot& snapshot, bool is_hurried) {
     const auto root = volume->sums().write_frozen();
     if (!root) return as_passing(std::unexpected(root.error()));
     frozen.record.set_root(root->bits);
-    if (!is_hurried) volume->sums_file().start_writeback();
+    if (is_hurried) continue;
+    volume->sums_file().start_writeback();
+    if (KeptFile* spare = volume->spare_sums_file()) spare->start_writeback();
   }
   for (const auto& [volume, frozen] : snapshot.changed) {
     if (frozen.has_sums || frozen.is_file_unsynced) TRY(as_final(volume->sums().sync()));
+    KeptFile* spare = volume->spare_sums_file();
+    if (frozen.has_sums && spare != nullptr) std::ignore = spare->sync();
   }
   for (const auto& [volume, frozen] : snapshot.changed) {
     volume->sums().take_root(Sum{frozen.record.root()});

@@ -17,6 +17,8 @@ std::string path_of(const Options& options, const VolumeSpec& spec) {
 
 std::string sums_folder(const std::string& folder) { return folder + "/checksums"; }
 
+std::string spare_name(std::uint64_t serial) { return fmt::format("spare-{}", serial); }
+
 std::string unplaced_name(std::uint64_t serial) { return fmt::format("{}.unplaced", serial); }
 
 Result<std::shared_ptr<KeptFile>> open_file(env::Disk& disk, const VolumeSpec& spec,
@@ -166,6 +168,14 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
       KeptFile::open(env.disk, fmt::format("{}/{}", sums_folder(options.folder), record.serial()),
                      env::OpenMode::kCreate, KeptFile::Owner::kStore);
   TRY(sums_file);
+  // A full disk must not keep the store of an earlier release shut.
+  const auto spare_sums_file = KeptFile::open(
+      env.disk, fmt::format("{}/{}", sums_folder(options.folder), spare_name(record.serial())),
+      env::OpenMode::kCreate, KeptFile::Owner::kStore);
+  if (!spare_sums_file) {
+    env.log.warn("volume {} keeps its checksums only once: {}", spec.name,
+                 spare_sums_file.error().message);
+  }
   // While there may still be an inode for it. Without it, comparisons only take longer.
   std::ignore = env.disk.open(
       fmt::format("{}/{}", sums_folder(options.folder), digests_name(record.serial())),
@@ -175,10 +185,10 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   TRY(unplaced);
   const CutShort cut_short(env.disk, options.folder, spec.name);
   entry.volume = std::make_shared<Volume>(
-      env.clock,
-      Volume::Parts{volume_id(spec.name), spec.name, spec.size, *file, *sums_file, record, cache_,
-                    tally_, std::make_shared<Strangers>(env.disk, options.folder, spec.name),
-                    cut_short, std::move(*unplaced), store_id_});
+      env.clock, Volume::Parts{volume_id(spec.name), spec.name, spec.size, *file, *sums_file,
+                               spare_sums_file.value_or(nullptr), record, cache_, tally_,
+                               std::make_shared<Strangers>(env.disk, options.folder, spec.name),
+                               cut_short, std::move(*unplaced), store_id_});
 
   const auto found = roll_call.check(spec, path, *entry.volume);
   TRY(found);
@@ -280,6 +290,7 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
   std::set<std::string> listed{"intents-0", "intents-1"};
   for (const pb::Volume& volume : superblock.volumes()) {
     listed.insert(std::to_string(volume.checksums().serial()));
+    listed.insert(spare_name(volume.checksums().serial()));
     listed.insert(digests_name(volume.checksums().serial()));
     listed.insert(unplaced_name(volume.checksums().serial()));
     listed.insert(RollCall::attachment_name(volume.checksums().serial()));
