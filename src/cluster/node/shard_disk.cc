@@ -192,10 +192,7 @@ Status ShardDisk::adopt(Result<Opened> opened) {
       [this]() -> const auto& { return state_.layout(); },
       std::bind_front(&ShardDisk::has_other_file, this), keepers_);
   history_->drill_notes() = drill_notes_;
-  history_->set_trust_teller([this](history::proto::State& state) {
-    state.set_follows_a_trust(mender_->follows_a_trust());
-    state.set_trust_ended_unix_ms(mender_->trust_ended_unix_ms());
-  });
+  history_->set_trust_teller([this](history::proto::State& state) { mender_->describe(state); });
   if (Status loaded = history_->load(std::move(opened->history)); !loaded) {
     history_.reset();
     mender_.reset();

@@ -309,13 +309,8 @@ Status HistoryService::send_view(wire::CallerId id, const proto::Send& order, st
   TRY(sizes_of(order.sizes()));
   if (!config_.nodes.contains(order.node())) return fail("it knows no node {}", order.node());
   if (!caller.sending) {
-    undo::PastVolumes volumes;
-    auto twin = shelf_->view_of(order.twin(), true, volumes).value_or(nullptr);
-    for (const auto& [volume, size] : order.sizes()) {
-      if (twin && !twin->hold()->has(VolumeId{volume})) twin = nullptr;
-    }
     caller.sending = std::make_unique<Sending>(
-        env_, shard_, caller.snapshot, twin, order, on_bad,
+        env_, shard_, caller.snapshot, order, on_bad,
         PartnerView::of_snapshot(env_, shard_, partner(), caller.pin.snapshot()));
   }
   caller.sending->ask(order, [this, id](Result<proto::Sent> sent) {

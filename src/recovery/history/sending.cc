@@ -7,16 +7,10 @@ namespace {
 
 constexpr Nanos kReportInterval = 250ms;
 
-ship::TransferSender::Order order_of(const std::string& shard, const proto::Send& order,
-                                     const std::shared_ptr<Snapshot>& twin) {
+ship::TransferSender::Order order_of(const std::string& shard, const proto::Send& order) {
   ship::VolumeSizes volumes;
   for (const auto& [id, size] : order.sizes()) volumes[VolumeId{id}] = size;
-  return {shard,
-          order.node(),
-          order.ticket(),
-          std::move(volumes),
-          order.skips_marks(),
-          twin ? std::optional(original_of(twin, store::OnBad::kMark).compared()) : std::nullopt};
+  return {shard, order.node(), order.ticket(), std::move(volumes), order.skips_marks()};
 }
 
 // In as many jobs as it takes.
@@ -66,10 +60,10 @@ ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnB
 }
 
 Sending::Sending(env::Env env, const std::string& shard, const std::shared_ptr<Snapshot>& snapshot,
-                 const std::shared_ptr<Snapshot>& twin, const proto::Send& order,
-                 store::OnBad on_bad, const std::shared_ptr<PartnerView>& partner)
+                 const proto::Send& order, store::OnBad on_bad,
+                 const std::shared_ptr<PartnerView>& partner)
     : timer_(env.loop.timer([this] { answer(); })),
-      sender_(env, original_of(snapshot, on_bad, partner), order_of(shard, order, twin),
+      sender_(env, original_of(snapshot, on_bad, partner), order_of(shard, order),
               [this](Status outcome) {
                 outcome_ = std::move(outcome);
                 timer_->set(0ns);

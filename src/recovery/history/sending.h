@@ -14,9 +14,8 @@ ship::Original original_of(const std::shared_ptr<Snapshot>& snapshot, store::OnB
 
 class Sending {
  public:
-  // `twin` is null, or the snapshot that the order names so.
   Sending(env::Env env, const std::string& shard, const std::shared_ptr<Snapshot>& snapshot,
-          const std::shared_ptr<Snapshot>& twin, const proto::Send& order, store::OnBad on_bad,
+          const proto::Send& order, store::OnBad on_bad,
           const std::shared_ptr<PartnerView>& partner);
 
   // Takes the order's rate. `done` runs within a moment, and at once when it ends.

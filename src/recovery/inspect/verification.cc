@@ -104,25 +104,29 @@ void Verification::choose_lines(const history::Answers& states) {
     job.absent.clear();
     Nanos patience{};
     history::Line* local_copy = nullptr;
+    // A promoted site feeds second copies in place of a standby, whatever the config says.
+    const bool awaits_rejoin = states[*source]->reply.state().has_second_copy();
     for (const std::size_t i : by_shard[shard]) {
       history::Line& line = *lines_.all()[i];
       const bool is_local =
           config_.nodes.at(line.node()).site == config_.nodes.at(job.lines[0]->node()).site;
-      if (i == *source || (is_local && config_.source_copies < 2)) continue;
+      if (i == *source || (is_local && config_.source_copies < 2 && !awaits_rejoin)) continue;
       if (states[i] && is_ready(states[i]->reply.state(), is_local)) {
         is_local ? void(local_copy = &line) : job.lines.push_back(&line);
         continue;
       }
-      // The standby's come first, since without them nothing is compared.
+      // The standby's come first, as they matter most.
       job.absent.insert(is_local ? job.absent.end() : job.absent.begin(),
                         states[i] ? fmt::format("{} on {}: it is not a {} in step", shard,
                                                 line.node(), is_local ? "local copy" : "standby")
                                   : states[i].error().message);
+      if (awaits_rejoin && !is_local) continue;
       patience = std::max(patience, states[i] ? kTimeToCatchUp : kTimeToStart);
     }
-    job.is_waiting = job.lines.size() > 1 && clock_.steady() - began_at_ < patience;
     job.has_local_copy = local_copy != nullptr;
-    if (job.lines.size() == 1 || job.is_waiting) {
+    const bool is_alone = job.lines.size() == 1 && !job.has_local_copy;
+    job.is_waiting = !is_alone && clock_.steady() - began_at_ < patience;
+    if (is_alone || job.is_waiting) {
       job.problem = job.absent.front();
       job.lines.clear();
     } else if (job.has_local_copy) {
@@ -161,7 +165,8 @@ void Verification::start(Job& job, history::Answers pinned) {
   if (job.has_local_copy && history::check_all({pinned.begin(), pinned.end() - 1})) {
     const Status given = check_same_cut(pinned.back(), *pinned.front(), *job.lines.back());
     job.local_misses = given ? 0 : job.local_misses + 1;
-    if (!given && job.local_misses < kMostLocalMisses) return end_job(job, given);
+    const bool is_needed = job.local_misses < kMostLocalMisses || job.lines.size() == 2;
+    if (!given && is_needed) return end_job(job, given);
     if (!given) {
       job.absent.push_back(given.error().message);
       job.lines.back()->hang_up();
@@ -217,6 +222,7 @@ void Verification::end_round() {
                     std::views::filter([](const Job& job) { return !job.check->is_done(); });
   if (!unfinished.empty() && clock_.steady() - progressed_at_ < kTimeWithoutProgress)
     return pause_->set(kPause);
+  outcome_.has_finished = unfinished.empty();
   for (const Job& job : unfinished) outcome_.problems.push_back(job.problem);
   // The next run must begin anew, and does unless every copy has a bookmark.
   history::Lines sources;

@@ -13,6 +13,7 @@ namespace tidemark::inspect {
 struct Outcome {
   std::set<std::uint64_t> cuts;       // At which it compared.
   std::vector<std::string> problems;  // Why something was not compared. Empty if all was.
+  bool has_finished = false;          // Each shard was compared with at least one copy.
 };
 
 struct Progress {

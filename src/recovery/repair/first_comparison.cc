@@ -163,6 +163,11 @@ std::string FirstComparison::doubt_of_local_copy() const {
   return compared_.is_done() ? "" : "a volume that was trusted is being compared with its copies";
 }
 
+bool FirstComparison::is_uncompared() const {
+  return is_awaited() || !compared_.unsettled().empty() ||
+         (!compared_.is_done() && copy_.standing().received == nullptr);
+}
+
 void FirstComparison::count_disputed() {
   worker_->compute([&disk = copy_.env.disk,
                     folder = copy_.folder] { return history::count_disputed(disk, folder); },

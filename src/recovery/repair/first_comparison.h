@@ -22,6 +22,7 @@ class FirstComparison {
   bool follows_a_trust() const { return !doubt_of_local_copy().empty(); }
   std::int64_t trust_ended_unix_ms() const { return compared_.trust_ended_unix_ms(); }
   bool is_awaited() const { return loads_ > 0 || follows_a_trust(); }
+  bool is_uncompared() const;  // The copies may differ, as far as this one knows.
   void begin_anew(
       Callback<Status> done);  // As after a trust here. `done` runs once that is durable.
 

@@ -118,6 +118,12 @@ void Mender::end_pass() {
   }
 }
 
+void Mender::describe(history::proto::State& state) const {
+  state.set_follows_a_trust(comparison_.is_awaited());
+  state.set_trust_ended_unix_ms(comparison_.trust_ended_unix_ms());
+  state.set_is_uncompared(comparison_.is_uncompared());
+}
+
 void Mender::describe(admin::proto::BlockHealth& health) const {
   const store::BlockCounts counts = copy_.store.blocks().counts();
   health.set_bad(counts.bad);

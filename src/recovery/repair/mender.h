@@ -20,7 +20,7 @@ class Mender {
   // Why the local copy may read otherwise than this one. Empty if there is no reason.
   std::string doubt_of_local_copy() const { return comparison_.doubt_of_local_copy(); }
   bool follows_a_trust() const { return comparison_.follows_a_trust(); }
-  std::int64_t trust_ended_unix_ms() const { return comparison_.trust_ended_unix_ms(); }
+  void describe(history::proto::State& state) const;
 
  private:
   struct Errand {

@@ -35,7 +35,6 @@ class Pull {
 
   history::Lines lines();                       // Each needs a view before run().
   void announce_in(proto::Begin& begin) const;  // The source takes no data that it was not told of.
-  void set_twin(std::uint64_t snapshot) { request_.mutable_send()->set_twin(snapshot); }
   // `done` may not destroy this.
   // With `marks_lost_blocks`, a block that no copy can mend comes as a mark. Else it is an error,
   // with the code store::kBadBlock.

@@ -7,6 +7,7 @@
 #include "base/join.h"
 #include "base/rules.h"
 #include "mirror/shard_key.h"
+#include "restore/rollback_disputes.h"
 #include "restore/rollback_room.h"
 #include "restore/rollback_snapshots.h"
 #include "restore/split_rollback.h"
@@ -40,6 +41,8 @@ class Rollback {
   // Changes no volume.
   Status prepare(const RollbackEvents& events) {
     for (Part& part : parts_) TRY(part.room.reserve(part.plan));
+    std::set<std::string> compared;
+    TRY(check_copies_agree(compared));
     TRY(events.confirm(plan_));
     std::set<std::string> nodes;
     for (Part& part : parts_) {
@@ -47,7 +50,8 @@ class Rollback {
       if (!part.pull.lines().empty()) TRY(history::check_all(pin(part.pull.lines(), plan_.target)));
       if (plan_.target.nodes_of.contains(part.plan.shard)) TRY(pledge(part, plan_.target));
     }
-    TRY(await_commit());  // No engine should stand still for a backlog.
+    TRY(await_commit());                // No engine should stand still for a backlog.
+    TRY(check_copies_agree(compared));  // The question may have been open for long.
     if (needs_standby_) TRY(desk_.try_etcd_from(nodes));  // Or else nothing is stopped.
     TRY(events.stop_engines(nodes));
     TRY(order_all([&](const Part& part, proto::Request& request) {
@@ -114,6 +118,15 @@ class Rollback {
     std::uint64_t journal_end = plan.journal_end;
   };
 
+  // Leaves out the volumes that are in `compared`, and adds those that it compares.
+  Status check_copies_agree(std::set<std::string>& compared) {
+    std::set<std::string> volumes = uncompared_volumes(desk_, plan_);
+    std::erase_if(volumes, [&](const std::string& name) { return !compared.insert(name).second; });
+    if (volumes.empty() || !rule_holds("roll-back-no-disputed-volume")) return {};
+    TRY(await_commit());
+    return check_undisputed(desk_, volumes);
+  }
+
   ship::Rollback snapshots_for(const std::string& database) const {
     ship::Rollback rollback;
     if (plan_.interrupted.contains(database)) rollback = plan_.interrupted.at(database);
@@ -142,7 +155,6 @@ class Rollback {
       fill(part, request);
       part.source.ask(request, {}, [&part, done](const Result<proto::Reply>& reply) {
         if (reply) part.journal_end = std::max(part.journal_end, reply->journal_end());
-        if (reply && reply->has_bad_blocks()) part.pull.set_twin(0);
         done(reply);
       });
     });
@@ -200,9 +212,6 @@ class Rollback {
       if (point->epoch() != plan_.epoch || point->source_lsn() < part.journal_end) {
         return fail("{} lacks the last writes of {}, so it would be no way back", name,
                     part.plan.shard);
-      }
-      if (std::ranges::distance(volumes) == std::ssize(part.plan.volumes) && !plan_.awaits_rejoin) {
-        part.pull.set_twin(undo->about.id());
       }
     }
     return {};

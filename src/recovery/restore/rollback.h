@@ -3,7 +3,7 @@
 //
 //   step   | what                                              | after an interruption
 //   -------|---------------------------------------------------|---------------------------------
-//   plan   | reads what differs, and checks the room           | nothing has changed
+//   plan   | reads what differs; checks room and disputes      | nothing has changed
 //   halt   | stops the engines, and cuts off other clients     | they may connect again
 //   keep   | awaits the last writes' commit; takes a snapshot  | the same
 //   begin  | holds every volume, until the standby knows that  | they are refused, and not whole

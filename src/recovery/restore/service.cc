@@ -253,14 +253,10 @@ void Service::touch(Asker asker, const proto::Begin& order) {
   const Extent block{id, 0, std::min(store::kBlockBytes, volume->size())};
   auto put_back = [this, asker, order, block](const Result<Bytes>& content) {
     if (!content) return reply(asker, std::unexpected(content.error()));
-    proto::Reply message;
-    message.set_has_bad_blocks(store::find_mark(block.volume, 0, *content) ||
-                               events_.store().blocks().counts().bad != 0);
-    auto on_written =
-        asker.session->life.guard([this, asker, order, message](const Status& written) {
-          if (written) receive(*asker.session, order);
-          reply(asker, written, message);
-        });
+    auto on_written = asker.session->life.guard([this, asker, order](const Status& written) {
+      if (written) receive(*asker.session, order);
+      reply(asker, written);
+    });
     rule_holds("no-cut-has-half-a-rollback") ? asker.session->write(block, *content, on_written)
                                              : on_written(Status{});
   };

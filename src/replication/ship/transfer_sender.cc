@@ -86,13 +86,6 @@ void TransferSender::pump() {
 }
 
 void TransferSender::ask_digests(const proto::DigestRequest& wanted) {
-  if (order_.twin) {
-    if (!twin_) twin_ = compare::ask_of(env_.loop, *order_.twin, order_.volumes);
-    return twin_(wanted.question(), [this](Result<compare::proto::Answer> answer) {
-      if (!answer) return finish(std::unexpected(answer.error()));
-      catch_up_.on_digests(as_digests(std::move(*answer)));
-    });
-  }
   proto::TransferRequest request;
   request.set_ticket(order_.ticket);
   *request.mutable_digests() = wanted;

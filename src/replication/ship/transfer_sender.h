@@ -18,8 +18,6 @@ class TransferSender {
     std::uint64_t ticket = 0;
     VolumeSizes volumes;
     bool skips_marks = false;  // The receiver keeps what it has of blocks that are lost here.
-    // Equal to the receiver's volumes, and compared in their stead, so that no checksums cross.
-    std::optional<compare::Copy> twin;
   };
 
   // `done` runs later, at most once, and may not destroy this.
@@ -61,7 +59,6 @@ class TransferSender {
   Compressor compressor_;  // The worker's.
   std::unique_ptr<env::Timer> timer_;
   TransferLine line_;
-  compare::Ask twin_;
   CatchUp catch_up_;
   std::unique_ptr<env::Worker> worker_;
 };
