@@ -96,6 +96,11 @@ void Promoting::roll_back() {
   history::HistoryService& history = copy_.disk.history();
   auto done = [this](const Status& outcome) { on_rolled_back(outcome); };
   if (epoch().has_back_to()) {
+    const bool is_owner =
+        group::Placement(copy_.config, epoch(), copy_.shard).owner() == copy_.node.name;
+    if (!is_owner && is_covered() && history.doubts(epoch().back_to())) {
+      return done(fail("its history may keep what a trusted file held"));
+    }
     return history.roll_back(is_covered() ? epoch().back_to() : wire::CutName{}, done);
   }
   const std::string folder =

@@ -478,6 +478,7 @@ repair::Standing Shard::standing_for_mending() const {
   }
   if (as<Receiving>() != nullptr && as<Receiving>()->is_settled()) {
     standing.received = &as<Receiving>()->replica().inbox().newest();
+    standing.commitment = &as<Receiving>()->replica().inbox().commitment();
   }
   return standing;
 }

@@ -31,6 +31,7 @@ Result<Findings> read_folder(env::Disk& disk, const std::string& folder,
   TRY(log);
   found.log = std::move(*log);
   found.shelf = Shelf::read(undo, folder + kShelfFile);
+  found.regained_points = read_regained_points(undo, folder + kRegainedPointsFile, facts.store_id);
   found.kept = KeptCuts::read(disk, folder + kKeptFolder, facts.store_id, facts.in_volumes, kept);
   if (disk.list(folder + kBorrowedFolder)) std::ignore = disk.remove(folder + kBorrowedFolder);
   found.has_drill_on_partner = DrillNote::read(disk, folder);

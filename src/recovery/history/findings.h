@@ -5,6 +5,7 @@
 
 #include "history/kept_cuts.h"
 #include "history/origins.h"
+#include "history/regained_points.h"
 #include "history/shelf.h"
 #include "store/superblock.h"
 #include "undo/recovery.h"
@@ -16,6 +17,7 @@ struct Findings {
   undo::Recovered log;
   std::set<std::uint64_t> layers_of_format_1;  // Their headers lack their volumes and shares.
   Shelf::Found shelf;
+  std::vector<RegainedPoint> regained_points;
   KeptCuts::Found kept;
   bool has_drill_on_partner = false;
   std::uint64_t free_bytes = 0;
@@ -23,6 +25,7 @@ struct Findings {
 
 inline constexpr const char* kLogFolder = "/history";
 inline constexpr const char* kShelfFile = "/snapshots";
+inline constexpr const char* kRegainedPointsFile = "/regained-points";
 inline constexpr const char* kKeptFolder = "/kept";
 inline constexpr const char* kBorrowedFolder = "/borrowed";
 

@@ -7,6 +7,7 @@
 #include "base/rules.h"
 #include "history/drill_note.h"
 #include "history/findings.h"
+#include "history/point_leveller.h"
 #include "history/scan.h"
 #include "history/sending.h"
 #include "history/shelf_leveller.h"
@@ -106,8 +107,9 @@ Status HistoryService::load(Findings findings) {
       env_, *past_, *cleaner_, config_.history,
       Window::Copy{[this]() -> const config::Shard& { return config_.shards.at(shard_); },
                    std::bind_front(&HistoryService::still_has, this),
-                   std::bind_front(&HistoryService::has_changed_unseen, this)},
-      found);
+                   std::bind_front(&HistoryService::has_changed_unseen, this),
+                   folder_ + kRegainedPointsFile, store_.id()},
+      found, findings.regained_points);
   const auto expiry =
       std::make_shared<UndoExpiry>(env_, config_, config_.nodes.at(node_).site, shard_);
   auto shelf = Shelf::open(
@@ -122,17 +124,21 @@ Status HistoryService::load(Findings findings) {
   TRY(shelf);
   shelf_ = std::move(*shelf);
   const std::uint64_t spare_bytes = kept_free_bytes() + store_.capacity();
-  leveller_ = std::make_unique<ShelfLeveller>(
-      env_, *past_, *shelf_, *cleaner_,
-      ShelfLeveller::Copy{shard_, std::bind_front(&HistoryService::partner, this),
-                          std::bind_front(&HistoryService::as_own, this),
-                          std::bind_front(&HistoryService::present_beside, this),
-                          std::bind_front(&HistoryService::make_view, this),
-                          [=, this] {
-                            watch_soon();  // It is asked again and again.
-                            return free_bytes_ != UINT64_MAX && free_bytes_ > spare_bytes;
-                          },
-                          spare_bytes});
+  const ShelfLeveller::Copy copy{shard_,
+                                 std::bind_front(&HistoryService::partner, this),
+                                 std::bind_front(&HistoryService::as_own, this),
+                                 std::bind_front(&HistoryService::present_beside, this),
+                                 std::bind_front(&HistoryService::make_view, this),
+                                 [=, this] {
+                                   watch_soon();  // It is asked again and again.
+                                   return free_bytes_ != UINT64_MAX && free_bytes_ > spare_bytes;
+                                 },
+                                 spare_bytes};
+  leveller_ = std::make_unique<ShelfLeveller>(env_, *past_, *shelf_, *cleaner_, copy);
+  point_leveller_ = std::make_unique<PointLeveller>(
+      env_, *past_, *window_, *cleaner_, copy,
+      PointLeveller::Rules{std::bind_front(&HistoryService::may_regain_points_from, this),
+                           std::bind_front(&HistoryService::doubts, this)});
   if (!found.spans.empty() || shelf_->is_unstored()) watch_soon();
   return {};
 }
@@ -194,6 +200,7 @@ void HistoryService::leave(const Error& reason) {
   borrower_.reset();
   trims_.reset();
   if (leveller_) leveller_->interrupt();
+  if (point_leveller_) point_leveller_->give_up();
   is_serving_ = false;
   inbox_ = nullptr;
   image_.reset();
@@ -257,7 +264,8 @@ void HistoryService::pass_cuts(const ship::Commitment& stored) {
     if (Lsn{held.lsn()} < store_.scheduled()) return;
     proto::Point point = point_of(held);
     *point.mutable_members() = shards;
-    if (!is_second_copy_ && config_.history.window != 0ns && Lsn{held.lsn()} >= past_->earliest()) {
+    if (!is_second_copy_ && config_.history.window != 0ns && Lsn{held.lsn()} >= past_->earliest() &&
+        !awaits_comparison()) {
       window_->on_cut(point, Lsn{held.lsn()}, is_stop,
                       [&] { return volumes_by_layout(point, false); });
       watch_soon();
@@ -343,6 +351,21 @@ bool HistoryService::awaits_apply_limit() const {
   return store_.imaged() < store_.scheduled() && image_ && Lsn{image_->lsn()} >= store_.scheduled();
 }
 
+bool HistoryService::awaits_comparison() const {
+  proto::State state;
+  tell_trust_(state);
+  return inbox_ != nullptr && state.follows_a_trust() && rule_holds("a-trusted-file-has-no-past");
+}
+
+// A copy that has missed a promotion may still have points which that undid.
+bool HistoryService::may_regain_points_from(const proto::State& partner) const {
+  if (awaits_comparison() || !present_beside(partner)) return false;
+  if (inbox_ != nullptr && !is_second_copy_ && inbox_->commitment().takes_cuts) {
+    return partner.is_standby() && partner.epoch() == epoch_;
+  }
+  return !partner.is_standby() && (partner.has_second_copy() || partner.has_newest());
+}
+
 // Any moment would give the right content, but a stale one would have all that it lacks saved too.
 std::optional<Lsn> HistoryService::present_beside(const proto::State& partner) const {
   if (awaits_apply_limit() || window_->is_pledged()) return std::nullopt;
@@ -413,6 +436,9 @@ undo::PastVolumes HistoryService::volumes_of_view(const Caller& caller) const {
 Status HistoryService::check_whole(const wire::CutName& cut) const {
   const Window::Step* step = window_->find(cut);
   if (step == nullptr) return fail("its history does not hold cut {}", cut.number());
+  if (!step->point.evicted().empty()) {
+    return fail("its history no longer holds cut {} of {}", cut.number(), step->point.evicted(0));
+  }
   for (const proto::PastVolume& volume : volumes_at(step->point)) {
     if (step->hold->has(volume_id(volume.name()))) continue;
     return fail("its history no longer holds cut {} of {}", cut.number(), volume.name());

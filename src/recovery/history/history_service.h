@@ -34,6 +34,7 @@ struct Findings;
 class HistoryService;
 class Measuring;
 class Past;
+class PointLeveller;
 class Scanner;
 class Sending;
 class Shelf;
@@ -92,6 +93,8 @@ class HistoryService {
   // The same for kept cuts.
   void return_to_kept(const std::vector<WayBack>& cuts, undo::SetAside set_aside,
                       Callback<Status> done);
+  // Whether it may show what only a trusted file held at that point of the history.
+  bool doubts(const wire::CutName& cut) const;
   std::optional<ship::proto::Layout> layout_at(
       const wire::CutName& cut) const;  // If that is a point.
 
@@ -179,6 +182,8 @@ class HistoryService {
   undo::PastVolumes volumes_of_view(const Caller& caller) const;  // None that is withheld.
   std::optional<proto::PastVolume> as_own(proto::PastVolume volume) const;  // Of the other copy.
   bool awaits_apply_limit() const;
+  bool awaits_comparison() const;  // It has a trusted file, so it makes no point or snapshot.
+  bool may_regain_points_from(const proto::State& partner) const;
   std::optional<Lsn> present_beside(const proto::State& partner) const;
   bool is_needed_by_a_rollback(const proto::NamedSnapshot& about) const;
   bool still_has(const proto::PastVolume& volume) const;
@@ -231,6 +236,7 @@ class HistoryService {
   std::unique_ptr<Window> window_;
   std::unique_ptr<Shelf> shelf_;
   std::unique_ptr<ShelfLeveller> leveller_;
+  std::unique_ptr<PointLeveller> point_leveller_;
   std::uint64_t epoch_ = 0;  // Whose cuts the layout describes, as a standby's. Or else zero.
   const ship::Inbox* inbox_ = nullptr;
   const ship::Vitals* vitals_ = nullptr;        // While there is that.

@@ -6,6 +6,7 @@
 #include "base/rules.h"
 #include "history/history_service.h"
 #include "history/shelf.h"
+#include "history/uncompared.h"
 #include "history/window.h"
 #include "ship/layout.h"
 #include "undo/protocol.h"
@@ -39,8 +40,8 @@ Status save_what_is_undone(const std::shared_ptr<undo::UndoLog>& log, const undo
   return {};
 }
 
-// A regained snapshot of an earlier cut may rest on a moment after `point`. If what that needs
-// cannot be saved, as on a full disk, it ends: the promotion comes first.
+// A regained snapshot or point of an earlier cut may rest on a moment after `point`. If what that
+// needs cannot be saved, as on a full disk, it ends: the promotion comes first.
 void spare_the_regained(const std::shared_ptr<undo::UndoLog>& log, const undo::Held& point,
                         undo::Recorder& recorder, store::Image& image,
                         const ship::VolumeSizes& sizes) {
@@ -70,6 +71,13 @@ std::optional<ship::proto::Layout> HistoryService::layout_at(const wire::CutName
   return then;
 }
 
+bool HistoryService::doubts(const wire::CutName& cut) const {
+  const Window::Step* step = window_->find(cut);
+  proto::State own;
+  tell_trust_(own);
+  return step != nullptr && !step->point.is_regained() && may_be_uncompared(own, &step->point);
+}
+
 std::uint64_t HistoryService::pledged_cut() const {
   return window_->is_pledged_for(kReserveTime / 2) ? pledged_cut_ : 0;
 }
@@ -91,7 +99,12 @@ void HistoryService::roll_back(const wire::CutName& cut, Callback<Status> done) 
     rewrite(
         [present, log = past_->log(), hold = step.hold,
          recorder = past_->recorder()](store::Image& image) -> Status {
-          spare_the_regained(log, hold, *recorder, image, present);
+          if (hold->overlays().empty()) {
+            spare_the_regained(log, hold, *recorder, image, present);
+          } else {
+            // A regained point also has blocks that never changed in this copy.
+            TRY(save_what_is_undone(log, hold, *recorder, image, present));
+          }
           TRY(recorder->before_mend({}, image, {}));
           return undo::Rewind(log, hold).replay([&](const Extent& extent, ByteView data) {
             const auto size = present.find(extent.volume);

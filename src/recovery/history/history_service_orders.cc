@@ -207,7 +207,9 @@ Status HistoryService::read_view(wire::CallerId id, const proto::Ranges& ranges,
 
 Status HistoryService::list_changes(wire::CallerId id, const Extent& within) {
   const Caller& caller = callers_.at(id);
-  const auto earlier = shelf_->hold_of(caller.pin.since());
+  const Window::Step* beside =
+      caller.pin.has_beside() ? window_->find(caller.pin.beside()) : nullptr;
+  const auto earlier = beside != nullptr ? beside->hold : shelf_->hold_of(caller.pin.since());
   TRY(earlier);
   if (!within.lies_within(store_.volume_size(within.volume).value_or(0))) {
     return fail("it has no such range");
@@ -416,6 +418,9 @@ Status HistoryService::pin(wire::CallerId id, const proto::Pin& pin, bool is_ple
   if (awaits_apply_limit()) return fail("it is starting");
   if (pin.has_back_to()) return pin_past(id, pin.back_to());
   if (pin.since() != 0) return pin_since(id, pin.since());
+  if (pin.is_lasting() && awaits_comparison()) {
+    return fail("a volume that was trusted there has yet to be compared with the source's");
+  }
   if (pin.as_applied() && inbox_ != nullptr) {
     if (inbox_->commitment().takes_cuts) return fail("it is a standby");
     if (!ship::is_exact(inbox_->durable()) && !pin.takes_a_mix()) {
@@ -456,7 +461,8 @@ Status HistoryService::pin_since(wire::CallerId id, std::uint64_t snapshot) {
 Status HistoryService::pin_past(wire::CallerId id, const wire::CutName& cut) {
   Caller& caller = callers_.at(id);
   if (inbox_ == nullptr && epoch_ != 0) return fail("it is changing its role");
-  const auto* whole = image_ && !caller.pin.is_lasting() ? inbox_->commitment().whole() : nullptr;
+  const bool needs_the_log = caller.pin.is_lasting() || caller.pin.has_beside();
+  const auto* whole = image_ && !needs_the_log ? inbox_->commitment().whole() : nullptr;
   if (whole != nullptr && wire::cut_of(whole->cut().name()) == wire::cut_of(cut)) {
     // A view of the present takes over where that cut's layer ends.
     const auto snapshot = take_snapshot(point_of(*whole), Lsn{image_->lsn()});

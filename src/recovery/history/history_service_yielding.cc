@@ -4,6 +4,7 @@
 
 #include "config/quantity.h"
 #include "history/history_service.h"
+#include "history/point_leveller.h"
 #include "history/scan.h"
 #include "history/sending.h"
 #include "history/shelf_leveller.h"
@@ -154,6 +155,7 @@ void HistoryService::yield_space() {
   const std::string reason = "the disk is nearly full, and replication comes first";
   // A restore's view of a shard that stands still takes nothing, so ending it frees nothing.
   const std::uint64_t spared = wanted != 0 ? 1 : std::max<std::uint64_t>(free_bytes_, 1);
+  point_leveller_->give_up();
   const bool was_regaining = leveller_->give_up({reason});
   auto goes = [&](const Snapshot& view) {
     return !is_of_a_command(view) || used_bytes(view) >= spared;

@@ -1,5 +1,6 @@
 #include "history/regaining.h"
 
+#include "base/zeroes.h"
 #include "history/sending.h"
 #include "undo/protocol.h"
 
@@ -8,6 +9,8 @@ namespace {
 
 constexpr Nanos kPatience = 1min;
 constexpr std::size_t kListedInJob = 4096;
+// A longer one may be a trim of holes, which only a comparison passes without reading.
+constexpr std::uint64_t kLongestListedExtent = 256 * kMiB;
 
 }  // namespace
 
@@ -64,10 +67,17 @@ void Regaining::pin() {
     return {};
   };
   proto::Request request;
-  about().keeps_only_changes() ? request.mutable_pin()->set_since(about().id())
-                               : request.mutable_pin()->set_snapshot(about().id());
-  line_.ask(request, {}, kPatience,
-            then([this, create] { worker_.compute(create, then([this] { compare(); })); }));
+  proto::Pin& pin = *request.mutable_pin();
+  if (about().id() == 0) {
+    *pin.mutable_back_to() = about().point().cut();
+    if (order_.base_cut) *pin.mutable_beside() = *order_.base_cut;
+  } else {
+    about().keeps_only_changes() ? pin.set_since(about().id()) : pin.set_snapshot(about().id());
+  }
+  line_.ask(request, {}, kPatience, then([this, create] {
+              worker_.compute(create,
+                              then([this] { order_.base_cut ? list_changes(0, 0) : compare(); }));
+            }));
 }
 
 void Regaining::compare() {
@@ -115,6 +125,7 @@ void Regaining::note(const compare::Differences& found) {
 }
 
 void Regaining::step() {
+  if (pieces_.empty() && untaken_) return take_list();
   if (pieces_.empty() && !comparer_->place()) {
     return about().keeps_only_changes() ? list_changes(0, 0) : finish();
   }
@@ -142,7 +153,7 @@ void Regaining::step() {
 }
 
 void Regaining::list_changes(int volume, std::uint64_t from) {
-  if (volume == about().volumes_size()) return write_list({});
+  if (volume == about().volumes_size()) return order_.base_cut ? take_list() : write_list({});
   const VolumeId id = volume_id(about().volumes(volume).name());
   const std::uint64_t size = about().volumes(volume).size();
   proto::Request request;
@@ -155,11 +166,21 @@ void Regaining::list_changes(int volume, std::uint64_t from) {
                     !changed.lies_within(size)) {
                   return then([] {})(Status(fail("the other copy listed another range")));
                 }
+                if (order_.base_cut && changed.length > kLongestListedExtent) return compare();
                 listed_.add(changed);
                 next = changed.end();
               }
               next == from ? list_changes(volume + 1, 0) : list_changes(volume, next);
             }));
+}
+
+void Regaining::take_list() {
+  const std::vector<Extent> extents =
+      backlog::list_union({&listed_}, untaken_.value_or(backlog::Place{}), kListedInJob);
+  if (extents.empty()) return finish();
+  untaken_ = backlog::end_of(extents.back());
+  note({extents, extents});
+  step();
 }
 
 void Regaining::write_list(backlog::Place from) {
@@ -182,7 +203,8 @@ void Regaining::write(std::vector<Piece> pieces, Bytes content) {
     for (const auto& [extent, is_zeroes] : pieces) {
       const std::uint64_t bytes = is_zeroes ? 0 : extent.length;
       if (bytes > rest.size()) return fail("the other copy sent too little");
-      TRY((*writer)->add(extent, rest.substr(0, bytes)));
+      const ByteView data = rest.substr(0, bytes);
+      TRY((*writer)->add(extent, is_zeroes(data) ? ByteView{} : data));
       rest.remove_prefix(bytes);
     }
     return {};

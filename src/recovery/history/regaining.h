@@ -1,6 +1,6 @@
-// Copies one named snapshot from the shard's other copy in the site. It compares that with a view
-// of this copy's own, and writes what differs into an overlay. So the two copies need not be at the
-// same cut, and may have any role.
+// Copies one named snapshot, or one point, from the shard's other copy in the site. It compares
+// that with a view of this copy's own, and writes what differs into an overlay. So the two copies
+// need not be at the same cut, and may have any role.
 //
 // Of a snapshot that keeps only its changes, it compares the other copy's present instead. The
 // overlay then just lists what differs, and what had changed there until then.
@@ -23,9 +23,12 @@ class Regaining {
   struct Order {
     std::string shard;
     std::string partner;
-    proto::NamedSnapshot about;
+    proto::NamedSnapshot about;      // With no id, only its point and volumes count.
     std::shared_ptr<Snapshot> base;  // A lasting view of just its volumes.
     std::uint64_t spare_bytes = 0;   // It leaves so much of the disk free.
+    // Of a point, if `base` is a point that both copies have. The other then lists what differs,
+    // where a comparison would read all that has changed since.
+    std::optional<wire::CutName> base_cut;
   };
 
   // `done` runs later, may destroy this, and must take over the hold, which is durable.
@@ -49,6 +52,7 @@ class Regaining {
   void note(const compare::Differences& found);
   void step();
   void list_changes(int volume, std::uint64_t from);
+  void take_list();
   void write_list(backlog::Place from);
   void write(std::vector<Piece> pieces, Bytes content);
   void finish();
@@ -64,6 +68,7 @@ class Regaining {
   std::optional<compare::Comparer> comparer_;
   std::deque<Piece> pieces_;  // That differ, in order. No more than the comparer gives at once.
   backlog::ExtentSet listed_;
+  std::optional<backlog::Place> untaken_;  // Of that, with `base_cut`.
   Lifetime lifetime_;
 };
 

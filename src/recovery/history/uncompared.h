@@ -1,4 +1,5 @@
-// A copy's past keeps what a trusted file held, even after a dispute about it has been settled.
+// A copy makes no point or snapshot while a trusted file of it awaits its comparison. Releases up
+// to 0.2.1 did, and those keep what the file held even after a dispute has been settled.
 #pragma once
 
 #include "undo/history.pb.h"

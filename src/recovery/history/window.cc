@@ -8,6 +8,7 @@
 
 #include "base/rules.h"
 #include "config/quantity.h"
+#include "undo/protocol.h"
 #include "wire/pack.h"
 
 namespace tidemark::history {
@@ -56,13 +57,17 @@ bool has_later_turn_before(const config::History& settings, const wire::CutName&
 }
 
 Window::Window(env::Env env, Past& past, env::Worker& cleaner, const config::History& settings,
-               Copy copy, const undo::Recovered& found)
+               Copy copy, const undo::Recovered& found, const std::vector<RegainedPoint>& regained)
     : env_(env), past_(past), cleaner_(cleaner), settings_(settings), copy_(std::move(copy)) {
   if (settings_.window == 0ns) return;
+  std::set<std::uint64_t> ended;
+  for (const RegainedPoint& one : regained) {
+    if (one.about.has_base_ended()) ended.insert(one.about.base_layer());
+  }
   for (const auto& span : found.spans) {
     const proto::LayerHeader& header = span->header();
     loss_ = header.loss();
-    if (!header.has_point()) continue;
+    if (!header.has_point() || ended.contains(span->first())) continue;
     undo::Hold::Terms terms = all_volumes();
     for (const proto::PastVolume& volume : header.volumes()) {
       if (copy_.has_changed_unseen(volume)) terms.volumes.erase(volume_id(volume.name()));
@@ -71,6 +76,7 @@ Window::Window(env::Env env, Past& past, env::Worker& cleaner, const config::His
       steps_.push_back({header.point(), header.volumes(), std::move(hold)});
     }
   }
+  for (const RegainedPoint& one : regained) take_up(one);
   if (!found.loss.empty()) note_loss(found.loss);
   if (!found.is_pledged) return;
   pledged_until_ = env.clock.steady() + kReserveTime;
@@ -168,7 +174,13 @@ bool Window::is_past_window(std::size_t step) const {
 }
 
 std::uint64_t Window::bytes() const {
-  return steps_.empty() ? 0 : log_.disk_bytes(steps_[0].hold->layer());
+  std::uint64_t first = undo::Hold::kNotBegun;
+  std::uint64_t in_overlays = 0;
+  for (std::size_t step = 0; step < steps_.size(); ++step) {
+    first = std::min(first, steps_[step].hold->layer());
+    for (const auto& overlay : overlays_only_of(step)) in_overlays += overlay->disk_bytes();
+  }
+  return log_.disk_bytes(first) + in_overlays;
 }
 
 std::uint64_t Window::bytes_of(VolumeId volume) const {
@@ -197,7 +209,7 @@ void Window::on_cut(const proto::Point& point, Lsn lsn, bool is_stop,
   if (!loss().empty()) *label.mutable_loss() = loss_;
   const auto step = std::make_shared<Step>(Step{point, label.volumes()});
   auto on_begun = [this, step](const Status& begun) {
-    if (begun) return steps_.push_back(std::move(*step));
+    if (begun) return insert(std::move(*step));
     log_.release(step->hold);
     note_loss(begun.error().message);
   };
@@ -247,6 +259,7 @@ void Window::note_loss(const std::string& reason) {
 }
 
 void Window::expire() {
+  store_regained();
   while (!steps_.empty() && !steps_[0].hold->health()) {
     note_loss(steps_[0].hold->health().error().message);
     paused_until_ = env_.clock.steady() + kPauseAfterDrop;
@@ -263,6 +276,7 @@ void Window::expire() {
     if (step.point.epoch() >= epoch_) break;
     if (step.overdue.check(env_.clock, step.point.unix_ms(),
                            settings_.window + longest_gap(settings_))) {
+      note_given_up(step);
       log_.release(std::exchange(step.hold, nullptr));
     }
   }
@@ -280,17 +294,20 @@ void Window::expire() {
 }
 
 void Window::drop_oldest() {
+  if (steps_[0].hold->health()) note_given_up(steps_[0]);
   log_.release(steps_[0].hold);
   steps_.pop_front();
 }
 
 std::vector<StepCost> Window::costs() const {
   std::vector<StepCost> costs(steps_.size());
-  for (std::size_t step = 0; step < steps_.size(); ++step) {
+  std::uint64_t until = undo::Hold::kNotBegun;
+  for (std::size_t step = steps_.size(); step-- > 0;) {
     const undo::Hold& hold = *steps_[step].hold;
-    const bool is_last = step + 1 == steps_.size();
-    for (const auto& span : log_.spans(
-             hold.layer(), is_last ? undo::Hold::kNotBegun : steps_[step + 1].hold->layer())) {
+    undo::Spans spans = log_.spans(hold.layer(), until);
+    until = std::min(until, hold.layer());
+    std::ranges::copy(overlays_only_of(step), std::back_inserter(spans));
+    for (const auto& span : spans) {
       if (span->patches() == 0) {
         costs[step].common += span->disk_bytes();
         continue;
@@ -311,7 +328,9 @@ bool Window::shrink_to(std::uint64_t bytes, const std::vector<StepCost>& costs,
   if (eviction.of_all == 0 && eviction.by_database.empty()) return false;
   evict([&](std::size_t step, const config::Volume& volume) {
     const auto own = eviction.by_database.find(volume.database);
-    return step < (own == eviction.by_database.end() ? eviction.of_all : own->second);
+    const bool goes = step < (own == eviction.by_database.end() ? eviction.of_all : own->second);
+    if (goes) note_given_up(steps_[step]);
+    return goes;
   });
   note_loss(eviction.of_all != 0
                 ? reason
@@ -347,6 +366,7 @@ void Window::give_up_database_of(VolumeId volume, const std::string& reason) {
   if (steps_.empty() || !steps_.back().hold->has(volume) || !end_pledge_if_due()) return;
   for (const config::Volume& slow : copy_.shard().volumes) {
     if (volume_id(slow.name) != volume) continue;
+    note_given_up(steps_.back());
     evict([&](std::size_t, const config::Volume& one) { return one.database == slow.database; });
     note_loss(fmt::format("{}, so the points of {} have ended", reason, slow.database));
   }

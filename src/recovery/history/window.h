@@ -3,7 +3,10 @@
 // Copies choose their points without talking to each other, yet choose the same ones: the first
 // cut with a round number in each interval of the source's clock. A far or slow shard may lack that
 // cut, so they also take each interval's first *stop*: a commit of every shard after which such
-// commits paused. Loop thread only.
+// commits paused.
+//
+// A point that a copy has missed or lost is *regained* from the site's other copy, as an overlay on
+// a later moment. Loop thread only.
 #pragma once
 
 #include <deque>
@@ -12,6 +15,7 @@
 #include "history/eviction.h"
 #include "history/overdue.h"
 #include "history/past.h"
+#include "history/regained_points.h"
 #include "status/admin.pb.h"
 
 namespace tidemark::history {
@@ -41,11 +45,13 @@ class Window {
     std::function<const config::Shard&()> shard;
     std::function<bool(const proto::PastVolume&)> still_has;
     std::function<bool(const proto::PastVolume&)> has_changed_unseen;
+    std::string regained_path;
+    std::uint64_t store_id = 0;
   };
 
   // Takes up the points that the undo log has whole. It follows changes of `settings`.
   Window(env::Env env, Past& past, env::Worker& cleaner, const config::History& settings, Copy copy,
-         const undo::Recovered& found);
+         const undo::Recovered& found, const std::vector<RegainedPoint>& regained);
 
   // The copy gets no cut of an earlier epoch from now on.
   void enter_epoch(std::uint64_t epoch);
@@ -76,8 +82,20 @@ class Window {
   void give_up_database_of(VolumeId volume, const std::string& reason);
   void end_those(undo::IsUndone is_undone);
 
+  // --- Keeping level with the site's other copy. `theirs` is as that lists it.
+  bool takes_points() const;
+  bool lacks(const proto::Point& theirs) const;  // And has not given it up.
+  // The next later point that has all these volumes. Or null.
+  const Step* next_after(const proto::Point& theirs, const undo::PastVolumes& volumes) const;
+  void regain(Step step);  // It takes over the durable hold.
+
  private:
   undo::Hold::Terms all_volumes() const;
+  void take_up(const RegainedPoint& regained);
+  void insert(Step step);  // In place of any at its cut.
+  void store_regained();
+  undo::Spans overlays_only_of(std::size_t step) const;  // That the next does not rest on.
+  void note_given_up(const Step& step);
   bool end_pledge_if_due();                   // False if one still stands.
   Nanos time_before(std::size_t step) const;  // Since the step before, by the source's clock.
   bool is_past_window(std::size_t step) const;
@@ -97,6 +115,9 @@ class Window {
   const config::History& settings_;
   Copy copy_;
   std::deque<Step> steps_;
+  std::vector<undo::Held> stored_;  // Those of the steps as the file has them, if any is regained.
+  bool is_storing_ = false;
+  std::pair<std::uint64_t, std::uint64_t> given_up_until_;  // As in undo::order_of().
   std::uint64_t epoch_ = 0;
   wire::CutName last_round_;
   wire::CutName last_stop_;

@@ -5,6 +5,7 @@
 
 #include "config/config.h"
 #include "repair/protocol.h"
+#include "ship/inbox.h"
 #include "ship/protocol.h"
 
 namespace tidemark::repair {
@@ -14,6 +15,7 @@ struct Standing {
   std::uint64_t epoch = 0;
   const ship::proto::Layout* serving = nullptr;     // If it takes writes.
   const ship::proto::Progress* received = nullptr;  // If it takes the source's stream.
+  const ship::Commitment* commitment = nullptr;     // The same.
   bool may_be_old_folder = false;  // Its checksums may then be older than an adopted file.
 };
 

@@ -49,6 +49,17 @@ bool differ_beside(std::span<const Extent> changed, const Extent& block, Bytes o
   return own != theirs;
 }
 
+// In the source's journal: the earliest place at which this copy could come to serve.
+Lsn earliest_image(const Standing& standing) {
+  const ship::Commitment& commitment = *standing.commitment;
+  if (!commitment.takes_cuts) return Lsn{standing.received->exact().lsn()};
+  std::uint64_t lsn = commitment.image ? commitment.image->source_position().lsn() : 0;
+  for (const ship::proto::KeptCut& kept : commitment.kept) {
+    lsn = std::min(lsn, kept.held().source_position().lsn());
+  }
+  return Lsn{lsn};
+}
+
 }  // namespace
 
 FirstComparison::FirstComparison(const Copy& copy, Peers& peers)
@@ -135,10 +146,10 @@ void FirstComparison::ask_if_compared() {
   });
 }
 
-// It has then received what settled any dispute, and from the run that it told.
+// Each of its images then has what settled any dispute, and from the run that it told.
 void FirstComparison::forget_trust_if_compared() {
   if (!follows_a_trust() || !compared_at_ || loads_ > 0 || told_ != run_of_the_source() ||
-      Lsn{copy_.standing().received->exact().lsn()} < *compared_at_) {
+      earliest_image(copy_.standing()) < *compared_at_) {
     return;
   }
   compared_.clear_follows_a_trust();
