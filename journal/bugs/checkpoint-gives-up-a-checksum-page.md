@@ -23,9 +23,8 @@ One block on which the two slots differ is enough, so `PageGuess` reads a few pa
 **Cost.** The applier waits for leaves that it used to only prefetch. A page that stays unreadable and cannot be worked out holds checkpoints for a minute,
 and writes too if the journal fills meanwhile.
 
-**What is left.** A page is still lost if a page below it is damaged too, or if the data cannot tell its children's versions apart:
-all blocks on which they differ have been overwritten since, or they differ only in what the scrub has adopted.
-`ADamagedPageOfChecksumsAndOneBadBlockLoseNoOtherBlock` is expected to fail. Keeping the entries that still match their blocks was considered: with no hash to confirm the page,
-an old page over an old file would pass. A whole fix needs a second copy of each page, which is a new format.
+**What that left (N4).** A page was still lost if a page below it was damaged too, or if the data could not tell its children's versions apart.
+Keeping the entries that still match their blocks was considered: with no hash to confirm the page, an old page over an old file would pass.
+So [each page now has a spare](../decisions/spare-checksums.md). `SparedPage.*` shows it.
 
-**Tests.** `checksum_pages_test.cc`, for each of the four levels. All but the two that bound the wait failed without the fix.
+**Tests.** `checksum_pages_test.cc`, for each of the four levels. `ChecksumPage.*` runs with no spare. All but the two that bound the wait failed without the fix.

@@ -17,6 +17,10 @@ turn "the source is in doubt" into a repair of both standby copies.
 
 **Tests.** `LocalCopyCheck.*`.
 
-**Tried for K24.** [A patch](../../experiments/open-bugs/verify-without-a-standby.patch) lets a comparison go on with only the second copy, pinned as a local copy is. The known bug's test then passed.
-A byte that was flipped in that copy was counted as a bad block by the end of the run. It still exits 1, as the dead site is "not compared". It came too late to be kept: a difference that no checksum
-decides, `--repair`, and an ordinary source whose standby is away were not tried. It is the one to finish.
+**With no standby (K24).** `verify` gave up, so a promoted site's second copies were only scrubbed. It now goes on with the second copy alone, pinned as a local copy is.
+No third copy decides then, so a repair needs `--trust-source`. It still exits 1, since the sites were not compared.
+
+A first attempt went on at once whenever the standby was silent, which would fail a run that used to wait for a standby that is starting. Only a promoted site does not wait.
+It also took any copy with a store for a second copy, though with `source_copies = 1` nothing feeds that after the rejoin. The owner now says whether it does.
+
+**Tests.** `VerifyAlone.*`.

@@ -8,7 +8,9 @@
 
 **Fix.** The owner asks the other copy every 2 s anyway. After three failures it marks its snapshots, and `status` gives `past-on-one-copy`.
 
-**Rejected.** Regaining there. With no volumes to rest on, it would store each snapshot whole.
+**Rejected.** Regaining there. With no volumes to rest on, it would store the newest snapshot whole, on a node whose operator chose to keep no second copy of the volumes.
+It would also need a store. `next_role` has a copy with a store receive, and the store would claim the node's adopted devices. That is a local copy in all but name,
+so the way to get one is `source_copies = 2`. This was reasoned from the code, and not built.
 
 The same tester found two more on such copies.
 

@@ -52,9 +52,20 @@ A trusted copy that is the only one in reach to hold a point or a snapshot still
 **A refusal that the fix brought.** If the compared copy's history was damaged, `promote --at` failed, though the trusted copy could go back. Taking that one unasked might serve
 wrong data, so the refusal stays, and now names the way: stop the node that has failed. `PointFromWithinADispute.IsRefusedWithAWayOut…` shows it.
 
-**Still open.** Only the pledge is withheld from the trusted copy. `Promoting::roll_back` takes it back in its own history all the same, and it becomes the second copy with the wrong block.
-A move or a restore then serves that. It could give up its image instead, as one that cannot go back does. That has not been tried.
-`NoSecondCopyGoesBackToWhatATrustedFileHeld` shows it.
+**Two more routes.** Only the pledge was withheld from the trusted copy. It went back in its own history all the same, and became the second copy with the wrong block.
+And `SiteDrill::await_holders` passed it over only if the other was in step at that instant.
 
-**Also open.** `SiteDrill::await_holders` passes the trusted copy over only if the other is in step at that instant. If that has only just restarted, the trusted copy serves, and overwrites it.
-The command could wait for a node that answers, and say so if it takes the trusted copy after all. That has not been tried. `APromotionToADisputedPointAwaitsTheSoundCopy` shows it.
+## The fix at the cause (N71)
+
+Each fix above taught one more reader to avoid a past that was wrong. Now that past is not made: a copy adds no point and keeps no snapshot while its trusted file awaits
+its comparison. It [regains](../decisions/regaining-points.md) them from the other copy, so they are right on both.
+
+**A third route,** found by reading. The copy forgot the trust once it had *received* the settlement. Its committed cut, or the whole image of two, could still be from before that.
+It now waits until each cut that it could be promoted at follows the settlement.
+
+**What 0.2.1 stored.** Its snapshots from within a dispute may be the only ones, so they are not ended. `history/uncompared.h` stays for them, and keeps them the second choice.
+A second copy does not go back to such a point: it gives up its image, and is filled from the owner. No copy regains one.
+
+**Cost.** If the trusted copy is the standby's only one, the shard gets no points or snapshots until the dispute is settled. The status says so.
+
+**Tests.** `PointFromWithinADispute.*`, and `TrustedCopy.RegainsASnapshotFromBeforeItsDisputeWasSettled`. That replaces the test of the second choice, and also reads the snapshot.

@@ -20,7 +20,7 @@ outlived it had all that it overwrote. The list of changes refused a later layer
 **Cost.** A block of the newest overlay that is overwritten later is saved once more for the base. At first an overlay stayed whole while an older snapshot rested on it, [which was a bug](../bugs/rebuilt-copy-keeps-deleted-snapshots.md).
 An interrupted snapshot begins anew. A copy with snapshots sends one small request every 2 s.
 
-**Left out.** Points are not regained: they leave the window by themselves, and `status` warns until then.
+**Points** are [regained in the same way](regaining-points.md).
 
 **Lists of changes.** Without its list, the next backup copied everything. Such a snapshot has no content to compare. So the copy compares its present with the other's, and adds the other's list up to there.
 Whatever differs between the snapshot and its present is in one of the two. The list is in memory meanwhile, at 4 to 8 bytes an extent.

@@ -22,9 +22,8 @@ them half done, and sends what differs. A rollback is that, from a snapshot. It 
 What differs crosses once each way, since the writes are replicated like any others. In a lab on a shared machine, 24 MiB of random
 bytes took 1.01 times that towards the source, and from 1.01 to 1.14 back, with all other traffic of the group.
 
-Comparing with the source would add a page of checksums, 4 KiB, for each 2 MiB that has a change: half as much again for scattered
-pages of 8 KiB. The undo snapshot equals the source, and lies beside the sender, so that is compared instead. A run that follows an
-interruption, or whose source has bad blocks, compares with the source.
+Comparing with the source adds a page of checksums, 4 KiB, for each 2 MiB that has a change: half as much again for scattered
+pages of 8 KiB. At first the undo snapshot was compared instead, on the wrong guess that it equals the source. [It need not](../bugs/rollback-skips-disputed-blocks.md).
 
 Sending the writes back as references to the snapshot would halve the total. It was not built: the stream would then depend on a
 snapshot that one copy may lack.

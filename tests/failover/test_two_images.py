@@ -289,6 +289,7 @@ def test_a_damaged_owner_does_not_mark_the_sound_copy_of_a_parted_shard(lab: Lab
         with open(file, "r+b") as sums:
             for slot in 0, 4096, 8192, 12288:  # One page alone would be worked out again.
                 os.pwrite(sums.fileno(), bytes(512), slot)
+        file.with_name(f"spare-{file.name}").unlink()
     lab.start("west-0")
     wait_until(lambda: "bad blocks" in str(lab.status("west")["problems"]), "the damage")
     lab.wait_until_on_every_copy(detached="mbx000")

@@ -1,6 +1,5 @@
 // Open bugs of commands that go back or change roles. test_open_commands.py says why each fails.
 #include "admin/detachment.h"
-#include "inspect/site_drill.h"
 #include "restore/rollback.h"
 #include "simulator/tests/scenario.h"
 
@@ -99,30 +98,6 @@ TEST(KnownBug, ASwitchoverIsCancelledThoughTheSourcesEtcdHasFailedSince) {
   cluster.console("west").begin_switchover(/*cancels=*/true);
   SCOPED_TRACE("the promise");
   EXPECT_OK(cluster.await_command("west"));
-}
-
-TEST(KnownBug, APointOutlastsTheReplacementOfBothDisksInTurn) {
-  Cluster cluster(1, {.east_nodes = 1, .shards = 1, .history_window = 5min});
-  ASSERT_OK(cluster.start(kLight));
-  cluster.run_for(10s);
-  admin::Desk desk = cluster.desk();
-  auto oldest = [&] {
-    inspect::SiteDrill drill(desk.env(), desk.config(), "west");
-    return desk.await<inspect::DrillStatus>([&](const auto& done) { drill.inspect(done); })
-        .points.at(0)
-        .cut()
-        .number();
-  };
-  const std::uint64_t before = oldest();
-  for (const char* node : {"west-0", "west-1"}) {
-    cluster.hosts().wipe(node);
-    cluster.hosts().start(node);
-    cluster.run_for(20s);
-    ASSERT_OK(cluster.catch_up());
-  }
-  const std::uint64_t after = oldest();
-  SCOPED_TRACE("the promise");
-  EXPECT_EQ(after, before);
 }
 
 }  // namespace

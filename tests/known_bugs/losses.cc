@@ -1,29 +1,10 @@
 // Open bugs that lose data, or a part of the past. test_open_losses.py says why each fails.
-#include "admin/promotion.h"
-#include "env/whole_file.h"
 #include "inspect/site_drill.h"
 #include "node/host.h"
 #include "simulator/tests/scenario.h"
-#include "store/tests/rig.h"
 
 namespace tidemark::simulator {
 namespace {
-
-TEST(KnownBug, ADamagedPageOfChecksumsAndOneBadBlockLoseNoOtherBlock) {
-  store::Rig rig;
-  const Bytes mail = store::pattern(1, 2 * store::kBlockBytes);
-  rig.restart();
-  rig.write(store::kData, 0, mail);
-  rig.write(store::kData, 5 * kMiB, mail);
-  rig.drain();
-  rig.machine.kill();
-  rig.write_file("/shard/checksums/2", 6 * store::kBlockBytes + 4000, "two bits or more");
-  rig.disk.flip_bit("/shard/volumes/data", 0);
-  rig.restart();
-  SCOPED_TRACE("the promise");
-  EXPECT_TRUE(rig.read({store::kData, store::kBlockBytes, store::kBlockBytes}) ==
-              mail.substr(store::kBlockBytes));
-}
 
 TEST(KnownBug, ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied) {
   Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
@@ -142,69 +123,6 @@ TEST(KnownBug, AKilledPromotionDoesNotStopTheHistory) {
   cluster.run_for(30s);
   SCOPED_TRACE("the promise");
   EXPECT_GT(points_of(cluster).size(), before);
-}
-
-// The file of west-0 has junk at `point`, which a settlement then mends.
-void pass_a_point_in_a_dispute(Cluster& cluster, history::proto::Point& point) {
-  ASSERT_OK(cluster.start(kLight));
-  ASSERT_OK(cluster.catch_up());
-  cluster.run_for(5s);
-  cluster.machine("west-0").kill();
-  fake::Disk& disk = cluster.machine("west-0").disk();
-  Bytes junk = env::read_file(disk, "/data/shards/s0/volumes/s0.data", kMiB).value();
-  junk.replace(0, 4, "junk");
-  ASSERT_OK(env::replace_file(disk, "/data/shards/s0/volumes/s0.data", junk));
-  ASSERT_OK(env::replace_file(disk, "/data/shards/s0/trust-volume-s0.data", ""));
-  cluster.hosts().start("west-0");
-  cluster.world().run_for(15s);  // The oracle objects to the file, and would end the run.
-  point = points_of(cluster).back();
-  ASSERT_OK(cluster.machine("east-0").disk().remove("/data/shards/s0/disputed"));
-  cluster.world().run_for(20s);
-  ASSERT_THAT(cluster.fresh_status("west").problems, testing::IsEmpty());
-}
-
-Result<wire::Epoch> promote_at(Cluster& cluster, const history::proto::Point& point) {
-  TRY(pledge(cluster, point));
-  std::optional<admin::Promotion> promotion;
-  return cluster.desk().await<Result<wire::Epoch>>([&](const auto& done) {
-    promotion.emplace(cluster.console("west").env(), cluster.config(),
-                      admin::PromotionOptions{.site = "west", .back_to = point.cut()},
-                      admin::Promotion::Events{[](const auto&) { return true; }, done});
-  });
-}
-
-bool has_junk(Cluster& cluster, const std::string& node) {
-  fake::Disk& disk = cluster.machine(node).disk();
-  return env::read_file(disk, "/data/shards/s0/volumes/s0.data", kMiB).value().starts_with("junk");
-}
-
-TEST(KnownBug, NoSecondCopyGoesBackToWhatATrustedFileHeld) {
-  Cluster cluster(1, with_history());
-  history::proto::Point point;
-  ASSERT_NO_FATAL_FAILURE(pass_a_point_in_a_dispute(cluster, point));
-  const auto epoch = promote_at(cluster, point);
-  ASSERT_OK(epoch);
-  ASSERT_EQ(epoch->owners().at("s0"), "west-1");
-  cluster.world().run_for(30s);
-  SCOPED_TRACE("the promise");
-  EXPECT_FALSE(has_junk(cluster, "west-0"));
-}
-
-TEST(KnownBug, APromotionToADisputedPointAwaitsTheSoundCopy) {
-  Cluster cluster(1, with_history());
-  history::proto::Point point;
-  ASSERT_NO_FATAL_FAILURE(pass_a_point_in_a_dispute(cluster, point));
-  cluster.machine("west-1").kill();
-  cluster.world().run_for(10s);
-  cluster.machine("east-0").kill();
-  cluster.machine("west-1").timing().disk = 20ms;
-  cluster.hosts().start("west-1");
-  cluster.world().run_for(100ms);
-  const auto epoch = promote_at(cluster, point);
-  ASSERT_OK(epoch);
-  cluster.world().run_for(30s);
-  SCOPED_TRACE("the promise");
-  EXPECT_FALSE(has_junk(cluster, epoch->owners().at("s0")));
 }
 
 }  // namespace

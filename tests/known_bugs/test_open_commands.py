@@ -25,11 +25,6 @@ def test_a_switchover_is_cancelled_though_the_sources_etcd_has_failed_since() ->
     check_scenario("ASwitchoverIsCancelledThoughTheSourcesEtcdHasFailedSince")
 
 
-@shows("K22: a rebuilt standby copy regains no points.")
-def test_a_point_outlasts_the_replacement_of_both_disks_in_turn() -> None:
-    check_scenario("APointOutlastsTheReplacementOfBothDisksInTurn")
-
-
 @shows("K41: `promote` chooses a copy whose device hangs while nothing is written to it.")
 def test_no_shard_is_promoted_on_an_idle_device_that_hangs(lab: Lab) -> None:
     small_lab(lab, hosts=1, disks="ext4", disk_size="512MiB", no_start=True)

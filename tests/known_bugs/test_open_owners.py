@@ -41,13 +41,3 @@ def test_a_trials_folder_is_not_taken_beside_an_empty_etcd(lab: Lab) -> None:
     lab.start("west")
     with promise():
         assert not comes_true(lambda: lab.status("west")["promotable"], 20)
-
-
-@shows("K24: verify needs a standby, so it leaves a promoted site's second copies out.")
-def test_verify_compares_a_promoted_sites_second_copies(lab: Lab) -> None:
-    small_lab(lab, hosts=1)
-    lab.kill("east")
-    lab.promote()
-    verified = lab.tidemark("verify", site="west", check=False)
-    with promise():
-        assert "Compared " in verified.stdout

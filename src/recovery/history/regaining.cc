@@ -204,7 +204,7 @@ void Regaining::write(std::vector<Piece> pieces, Bytes content) {
       const std::uint64_t bytes = is_zeroes ? 0 : extent.length;
       if (bytes > rest.size()) return fail("the other copy sent too little");
       const ByteView data = rest.substr(0, bytes);
-      TRY((*writer)->add(extent, is_zeroes(data) ? ByteView{} : data));
+      TRY((*writer)->add(extent, tidemark::is_zeroes(data) ? ByteView{} : data));
       rest.remove_prefix(bytes);
     }
     return {};

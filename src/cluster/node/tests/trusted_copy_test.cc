@@ -2,6 +2,7 @@
 #include "env/whole_file.h"
 #include "inspect/site_snapshots.h"
 #include "node/tests/copies_rig.h"
+#include "undo/protocol.h"
 
 namespace tidemark::node {
 namespace {
@@ -59,7 +60,7 @@ TEST_F(TrustedCopy, IsNotRestoredFromInPlaceOfTheOther) {
   EXPECT_TRUE(read("east", "box") == mail);
 }
 
-TEST_F(TrustedCopy, StaysTheSecondChoiceForASnapshotFromBeforeItsDisputeWasSettled) {
+TEST_F(TrustedCopy, RegainsASnapshotFromBeforeItsDisputeWasSettled) {
   group.stop("west-0");
   trust_another_file_on("west-0");
   run_for(12s);
@@ -68,7 +69,7 @@ TEST_F(TrustedCopy, StaysTheSecondChoiceForASnapshotFromBeforeItsDisputeWasSettl
   const auto made = desk.await<Result<history::SnapshotStatus>>(
       [&](const auto& done) { snapshots.create({.name = "night"}, done); });
   ASSERT_OK(made);
-  EXPECT_THAT(made->nodes_of.at("s0"), testing::ElementsAre("west-1", "west-0"));
+  EXPECT_THAT(made->nodes_of.at("s0"), testing::ElementsAre("west-1"));
   ASSERT_OK(group.machine("east-0").disk().remove("/data/shards/s0/disputed"));
   run_for(30s);
   group.start("west-0");
@@ -84,6 +85,10 @@ TEST_F(TrustedCopy, StaysTheSecondChoiceForASnapshotFromBeforeItsDisputeWasSettl
   run_for(5s);
   ASSERT_EQ(group.look("west").node_of_shard.at("s0"), "west-0");
   EXPECT_THAT(holders(), testing::ElementsAre("west-1", "west-0"));
+  const auto kept = group.open("west", undo::snapshot_export_name(made->about, "box"));
+  ASSERT_OK(kept);
+  EXPECT_TRUE(desk.await<Result<Bytes>>(
+                  [&](const auto& done) { (*kept)->read(0, mail.size(), done); }) == mail);
 }
 
 TEST_F(TrustedCopy, IsComparedInABlockOfWhichAClientKeepsWritingAPart) {

@@ -122,6 +122,11 @@ config::Config one_shard_with_history() {
 class PointFromWithinADispute : public testing::Test {
  protected:
   void SetUp() override;
+  bool has_junk(const std::string& node) {
+    return env::read_file(rig.machine(node).disk(), "/data/shards/s0/volumes/s0.data", kMiB)
+        .value()
+        .starts_with("junk");
+  }
 
   Rig rig{1, one_shard_with_history()};
   proto::Point point;
@@ -166,6 +171,38 @@ TEST_F(PointFromWithinADispute, IsNotPromotedOnTheTrustedCopy) {
       rig.desk().await<Result<Bytes>>([&](const auto& done) { (*volume)->read(0, 512, done); });
   ASSERT_OK(served);
   EXPECT_FALSE(served->starts_with("junk"));
+}
+
+// a-trusted-file-has-no-past
+TEST_F(PointFromWithinADispute, TakesNoSecondCopyBackToWhatATrustedFileHeld) {
+  ASSERT_OK(rig.reserve(point));
+  const auto epoch = rig.promote_at(point.cut());
+  ASSERT_OK(epoch);
+  ASSERT_EQ(epoch->owners().at("s0"), "west-1");
+  rig.world().run_for(30s);
+  EXPECT_FALSE(has_junk("west-0"));
+}
+
+TEST_F(PointFromWithinADispute, IsPromotedRightWhileTheOtherCopyIsStarting) {
+  rig.machine("west-1").kill();
+  rig.world().run_for(10s);
+  rig.machine("east-0").kill();
+  rig.machine("west-1").timing().disk = 20ms;
+  rig.hosts().start("west-1");
+  rig.world().run_for(100ms);
+  ASSERT_OK(rig.reserve(point));
+  ASSERT_OK(rig.promote_at(point.cut()));
+  rig.world().run_for(30s);
+  for (const char* node : {"west-0", "west-1"}) EXPECT_FALSE(has_junk(node));
+}
+
+TEST_F(PointFromWithinADispute, IsRightOnTheTrustedCopyAlone) {
+  for (const char* node : {"east-0", "west-1"}) rig.machine(node).kill();
+  rig.world().run_for(10s);
+  ASSERT_OK(rig.reserve(point));
+  const auto drill = rig.start_drill(&point);
+  ASSERT_OK(drill);
+  EXPECT_OK(rig.check(*drill));
 }
 
 // a-failed-read-is-no-tear

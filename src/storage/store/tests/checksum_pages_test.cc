@@ -5,9 +5,10 @@ namespace tidemark::store {
 namespace {
 
 const std::string kSums = "/shard/checksums/2";
+const std::string kSpare = "/shard/checksums/spare-2";
 
 // The parameter counts the pages above the first block, from the root.
-class ChecksumPage : public testing::TestWithParam<std::uint64_t>, public Rig {
+class SparedPage : public testing::TestWithParam<std::uint64_t>, public Rig {
  protected:
   // The last write lies in another leaf, which is all that a start looks at.
   void SetUp() override {
@@ -46,6 +47,56 @@ class ChecksumPage : public testing::TestWithParam<std::uint64_t>, public Rig {
 
   Bytes mail_ = pattern(1, 16 * kBlockBytes);
   const Bytes other_ = pattern(2, kBlockBytes);
+};
+
+TEST_P(SparedPage, WithOneBadBlockBelowItNoOtherIsLost) {
+  machine.power_cut();
+  write_file(kSums, page_offset() + 4000, "two bits or more");
+  disk.flip_bit("/shard/volumes/data", 0);
+  restart();
+  EXPECT_TRUE(read({kData, kBlockBytes, 15 * kBlockBytes}) == mail_.substr(kBlockBytes));
+  EXPECT_FALSE(read({kData, 0, kBlockBytes}));
+}
+
+TEST_P(SparedPage, WithAllPagesBelowItNothingIsLost) {
+  const std::uint64_t size = disk.peek(kSums)->size();
+  write_file(kSums, page_offset(), pattern(3, size - page_offset()));
+  restart();
+  write_below_it();
+  EXPECT_FALSE(would_ship_marks());
+  expect_all_after_a_restart();
+  EXPECT_TRUE(read({kData, 5 * kMiB, kBlockBytes}) == other_);
+}
+
+TEST_P(SparedPage, TheScrubMakesASpareThatIsMissing) {
+  ASSERT_TRUE(disk.remove(kSpare));
+  restart();
+  world.run_for(25h);
+  machine.kill();
+  write_file(kSums, page_offset() + 4000, "two bits or more");
+  disk.flip_bit("/shard/volumes/data", 0);
+  restart();
+  EXPECT_TRUE(read({kData, kBlockBytes, 15 * kBlockBytes}) == mail_.substr(kBlockBytes));
+}
+
+TEST_P(SparedPage, ASpareThatFailsStopsNothing) {
+  disk.faults().read_errors_in = kSpare;
+  disk.faults().read_error_chance = 1;
+  write_file(kSums, page_offset() + 4000, "two bits or more");
+  restart();
+  write_below_it();
+  expect_all_after_a_restart();
+}
+
+INSTANTIATE_TEST_SUITE_P(EachLevel, SparedPage, testing::Values(0, 1, 2, 3));
+
+// As an earlier release has left it.
+class ChecksumPage : public SparedPage {
+ protected:
+  void SetUp() override {
+    SparedPage::SetUp();
+    ASSERT_TRUE(disk.remove(kSpare));
+  }
 };
 
 TEST_P(ChecksumPage, ACheckpointCorrectsOneBitThoughNothingHasReadBelowIt) {
@@ -157,6 +208,7 @@ TEST_P(InnerPage, SoIsNoiseAfterEachOfManyCheckpoints) {
   fake::Random random(GetParam());
   for (std::uint64_t round = 0; round < 12; ++round) {
     disk.spoil_sector(kSums, page_offset() + round % 2 * kBlockBytes);
+    std::ignore = disk.remove(kSpare);
     restart();
     ASSERT_TRUE(read_image({kData, 0, content.size()}) == content) << round;
     ASSERT_EQ(store->blocks().counts().mended, 1) << round;

@@ -10,6 +10,7 @@ using enum BlockState;
 
 const std::string kFile = "/shard/volumes/data";
 const std::string kSums = "/shard/checksums/2";
+const std::string kSpareSums = "/shard/checksums/spare-2";
 constexpr std::uint64_t kBlock = kBlockBytes;
 
 class Checksums : public StoreTest {
@@ -196,6 +197,7 @@ TEST_F(Checksums, AVolumeThatGoesBackIsNoticedThoughTheReplayWritesToIt) {
   machine.restart();
   write_file(kFile, 0, older);  // In place, since another file is suspect anyway.
   write_file(kSums, 0, older_sums);
+  write_file(kSpareSums, 0, older_sums);
   restart();
   apply();
   world.run_for(3s);
@@ -213,6 +215,7 @@ TEST_F(Checksums, AVolumeThatGoesBackWithItsChecksumsIsStillOld) {
   machine.restart();
   replace(kFile, older);
   replace(kSums, older_sums);
+  replace(kSpareSums, older_sums);
   restart();
   EXPECT_TRUE(fails(kBlock));
   EXPECT_EQ(facts(1).state, kLost);
@@ -226,6 +229,7 @@ TEST_F(Checksums, AVolumeThatGoesBackWithItsChecksumsIsStillOld) {
 TEST_F(Checksums, ADamagedLeafOfChecksumsIsMadeAgainFromASoundVolume) {
   machine.kill();
   for (const std::uint64_t at : {9, 30}) disk.flip_bit(kSums, 6 * kBlock + at);
+  ASSERT_TRUE(disk.remove(kSpareSums));
   restart();
   EXPECT_EQ(read({kData, 0, content_.size()}), content_);
   EXPECT_EQ(store->blocks().counts().mended, 1);
@@ -234,6 +238,7 @@ TEST_F(Checksums, ADamagedLeafOfChecksumsIsMadeAgainFromASoundVolume) {
 TEST_F(Checksums, AFlippedBitInTheRootPageIsCorrected) {
   machine.kill();
   disk.flip_bit(kSums, 3);
+  ASSERT_TRUE(disk.remove(kSpareSums));
   restart();
   EXPECT_EQ(read({kData, 0, content_.size()}), content_);
   EXPECT_EQ(store->blocks().counts().mended, 1);
