@@ -17,7 +17,10 @@ the rollback first runs a quick `verify` of its volumes, before it shows the pla
 | Only compare with the source | The volume is right, but the undo lacks what was served, and that may be its only copy. Where the source already equals the target, the standby keeps its own version. |
 | Refuse until the first comparison has ended | That takes hours after an adoption, and never ends while a copy is away or before a rejoin. |
 | Always verify first | Every rollback would wait for a copy that is starting, for no gain in the usual case. |
-| Compare with the source, and verify in doubt | Chosen. `verify --repair --trust-source` is a way on that needs only one other copy. |
+| Compare with the source, and verify in doubt | Chosen. Writing the ranges again through the export is a way on that needs only one other copy. |
+
+**A wrong guess.** The refusal first advised `verify --repair --trust-source`. Its test then got the trusted bytes back from the snapshot: a repair
+takes the standby to have been wrong all along, and so changes each snapshot that has not saved that block. A settlement goes through the journal, and changes none.
 
 **Cost.** 4 KiB of checksums cross the link for each 2 MiB that has a change. A volume that has no checksums yet is read twice at the source, once with its engine stopped.
 

@@ -66,6 +66,6 @@ It now waits until each cut that it could be promoted at follows the settlement.
 **What 0.2.1 stored.** Its snapshots from within a dispute may be the only ones, so they are not ended. `history/uncompared.h` stays for them, and keeps them the second choice.
 A second copy does not go back to such a point: it gives up its image, and is filled from the owner. No copy regains one.
 
-**Cost.** If the trusted copy is the standby's only one, the shard gets no points or snapshots until the dispute is settled. The status says so.
+**Cost.** If the trusted copy is the standby's only one, the shard gets no points or snapshots until the dispute is settled.
 
 **Tests.** `PointFromWithinADispute.*`, and `TrustedCopy.RegainsASnapshotFromBeforeItsDisputeWasSettled`. That replaces the test of the second choice, and also reads the snapshot.

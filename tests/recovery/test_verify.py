@@ -100,3 +100,12 @@ def test_a_volume_whose_first_copy_is_incomplete_raises_no_alarm(lab):
     for done in verify(lab, volume="new"), verify(lab):
         assert done.returncode == 1 and "differs" not in done.stdout, done
         assert "Not compared: new: it is not protected yet" in done.stdout
+
+
+def test_a_promoted_site_is_compared_with_its_second_copies(lab):
+    lab.up(hosts=1, volume_size="16MiB")
+    lab.kill("east")
+    lab.promote()
+    done = verify(lab)
+    assert "Compared " in done.stdout and "differs" not in done.stdout, done
+    assert done.returncode == 1 and "The sites are equal" not in done.stdout, done

@@ -67,7 +67,8 @@ Problems block_problems(const admin::proto::ShardStatus& shard) {
     problems.push_back(
         {Code::kAtRisk,
          fmt::format(
-             "has trusted a volume of {}, which the source has not yet found equal to its own",
+             "has trusted a volume of {}, which the source has not yet found equal to its own. "
+             "Until then it makes no snapshot or point of that shard",
              shard.name())});
   }
   if (blocks.disputed_files() > 0) {

@@ -58,9 +58,8 @@ Status check_undisputed(admin::Desk& desk, const std::set<std::string>& volumes)
     const auto& [volume, bytes] = *disputed_bytes.begin();
     return fail(
         "the copies of {0} differ in {1}, so no undo snapshot could keep what is served now. "
-        "Settle that as docs/runbook.md#copies-disputed says, or give every copy the served "
-        "version with `tidemark verify --volume {0} --repair --trust-source --yes`. Then run this "
-        "again",
+        "Settle the dispute as docs/runbook.md#copies-disputed says. Or else write the ranges that "
+        "`tidemark verify --volume {0}` lists once more, through the export. Then run this again",
         volume, config::format_size(bytes));
   }
   if (outcome.has_finished) return {};

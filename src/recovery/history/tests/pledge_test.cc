@@ -202,7 +202,12 @@ TEST_F(PointFromWithinADispute, IsRightOnTheTrustedCopyAlone) {
   ASSERT_OK(rig.reserve(point));
   const auto drill = rig.start_drill(&point);
   ASSERT_OK(drill);
-  EXPECT_OK(rig.check(*drill));
+  const auto volume = rig.open(*drill, "s0", "s0.data");
+  ASSERT_OK(volume);
+  const auto shown =
+      rig.desk().await<Result<Bytes>>([&](const auto& done) { (*volume)->read(0, 512, done); });
+  ASSERT_OK(shown);
+  EXPECT_FALSE(shown->starts_with("junk"));
 }
 
 // a-failed-read-is-no-tear

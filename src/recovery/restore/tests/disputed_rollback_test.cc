@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "env/whole_file.h"
-#include "inspect/verification.h"
 #include "restore/tests/damaged.h"
 
 namespace tidemark::restore {
@@ -35,7 +34,7 @@ class DisputedRollback : public testing::TestWithParam<const char*> {
     const Contents before = rig.read("east").value();
     rig.stop_engines = [] { return fail("the engines were stopped"); };
     EXPECT_THAT(refusal_of(rig.run("good")),
-                HasSubstr("nothing was changed: the copies of s2.data differ in 4 KiB"));
+                HasSubstr("nothing was changed: the copies of s2.data differ in 512 B"));
     rig.stop_engines = [] { return Status{}; };
     EXPECT_TRUE(rig.read("east").value() == before);
   }
@@ -62,17 +61,11 @@ TEST_P(DisputedRollback, IsRefusedUntilTheDisputeIsSettled) {
   expect_a_rollback_and_its_undo();
 }
 
-TEST_P(DisputedRollback, IsRefusedBeforeTheComparisonHasEndedAndARepairIsAWayOn) {
+TEST_P(DisputedRollback, IsRefusedBeforeTheComparisonHasEndedAndAWriteIsAWayOn) {
   ASSERT_NO_FATAL_FAILURE(trust("junk"));
   rig.run_for(1s);
   expect_a_refusal();
-  admin::Desk desk = rig.cluster().desk();
-  std::optional<inspect::Verification> repair;
-  desk.await<inspect::Outcome>([&](const auto& done) {
-    repair.emplace(desk.env(), desk.config(), std::set<std::string>{"s2.data"},
-                   inspect::CheckOptions{.repair = true, .trust_source = true},
-                   inspect::Verification::Events{[](const inspect::Finding&) {}, done});
-  });
+  ASSERT_OK(rig.write("s2.data", 0, 512));
   expect_a_rollback_and_its_undo();
 }
 
