@@ -19,7 +19,7 @@ def make_a_copy_differ(lab: Lab) -> bytes:
     lab.stop("west-0")
     with path.open("r+b") as file:  # As test_verify.py's flip().
         file.write(b"rot!")
-    (path.parents[2] / "trust-volume-db000.data").touch()
+    (path.parents[1] / "trust-volume-db000.data").touch()
     lab.start("west-0")
     lab.wait_until_replicated()
     lab.wait_until_on_every_copy()

@@ -19,10 +19,10 @@ def flip(lab, node):
         byte = volume.read(1)[0]
         volume.seek(SPOT)
         volume.write(bytes([byte ^ 4]))
-    (path.parents[2] / "trust-volume-db000.data").touch()
+    (path.parents[1] / "trust-volume-db000.data").touch()
     lab.start(node)
     lab.wait_until_replicated()
-    return path.parents[2]
+    return path.parents[1]
 
 
 def verify(lab, **options):

@@ -67,7 +67,8 @@ void Timetable::add(const std::string& shard, const history::proto::State& state
     if (point.evicted().empty()) entry.whole_holders.insert(id_of(shard));
     entry.evicted.insert(point.evicted().begin(), point.evicted().end());
     entry.removed.insert(point.removed().begin(), point.removed().end());
-    entry.copies.insert(copies_);
+    // What a copy has regained was the other's choice, and may share a turn with one of its own.
+    entry.copies.insert(point.is_regained() ? -copies_ : copies_);
     entry.needed.insert(members.shards().begin(), members.shards().end());
     entry.needs_all |= members.shards().empty();
   }

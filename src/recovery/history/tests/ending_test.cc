@@ -25,6 +25,7 @@ TEST(Ending, ASlowDiskCostsLagAndNoPoint) {
     return copy.is_standby_full() ||
            copy.journal_used_bytes() > copy.journal_capacity_bytes() / 5 * 4;
   }));
+  rig.run_for(1s);  // Some of that may only have awaited a checkpoint.
   fake::Timing& timing = rig.machine("west-0").timing();
   const fake::Timing usual = timing;
   timing.background_job = {8s, 8s};

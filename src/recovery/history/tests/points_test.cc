@@ -30,6 +30,11 @@ class Points : public testing::Test {
     ASSERT_OK(rig().hosts().reload(desk));
     rig().run_for(3s);
   }
+  // It has enough to keep its own points.
+  void leave_no_room_to_regain(const std::string& node) {
+    fake::Disk& disk = rig().machine(node).disk();
+    disk.faults().capacity = disk.bytes_used() + 5 * rig().config().journal_size;
+  }
   void add_volume(std::uint64_t size) {
     reload([&](auto& file) { file.shards.at("s0").volumes.push_back({"new", size, "new"}); });
   }
@@ -151,6 +156,7 @@ TEST_F(UnevenPoints, ATimeThatOnlyASlowCopyListedKeepsItsPoint) {
 }
 
 TEST_F(UnevenPoints, ANumberNamesItsPointOrNoneThoughTheCopiesAreAwayInTurn) {
+  leave_no_room_to_regain("west-0");
   const auto points = list_without("west-0");
   lose("west-1");
   int refused = 0;
@@ -210,6 +216,7 @@ TEST(Timetable, RefusesANumberThatTwoEpochsHave) {
 
 TEST_F(Points, NoEarlierOneIsTakenForOneThatASilentNodeMayHold) {
   ASSERT_NO_FATAL_FAILURE(start());
+  leave_no_room_to_regain("west-0");
   rig().machine("west-0").kill();
   rig().run_for(6s);
   const proto::Point wanted = newest();

@@ -204,14 +204,17 @@ TEST(Verify, ARepairIsInEachCopysNextListOfChanges) {
   rig.hosts().start("west-0");
   rig.run_for(20s);
   const SnapshotStatus before = rig.create({"before"}).value();
-  const Bytes content = rig.read(before, "west-0", "s0.data").value();
+  rig.run_for(5s);  // The trusted copy takes no snapshot, but regains it.
+  const Bytes content = rig.read(before, "west-1", "s0.data").value();
+  EXPECT_TRUE(rig.read(before, "west-0", "s0.data").value() == content);
 
   std::vector<inspect::Finding> findings;
   rig.verify({.repair = true}, findings);
   ASSERT_EQ(findings.size(), 1);
   const SnapshotStatus after = rig.create({"after"}).value();
+  rig.run_for(5s);
   for (const char* node : {"west-0", "west-1"}) {
-    EXPECT_TRUE(rig.read(after, node, "s0.data").value() != content);
+    EXPECT_TRUE(rig.read(after, node, "s0.data").value() == content);
     const auto volume = rig.hosts().node(node)->open(
         undo::changes_export_name(after.about, before.about, "s0.data"));
     const auto runs = rig.wait_for<Result<std::vector<nbd::Run>>>(

@@ -138,7 +138,7 @@ void damage_early_layers(Rig& rig, const std::string& node) {
 TEST(Window, ADrillReadsFromThePartnerWhatItsOwnHistoryHasLost) {
   Rig rig(1, with_history());
   ASSERT_OK(rig.start());
-  rig.run_for(3s);
+  rig.run_for(6s);  // The partner's own history may have begun later, so it has to regain a point.
   const proto::Point oldest = rig.inspect().points.at(0);
   const auto drill = rig.start_drill(&oldest);
   ASSERT_OK(drill);
