@@ -9,18 +9,18 @@ from harness import Lab
 from steps import BLOCK, HISTORY, MIB, small_lab
 
 
-def make_a_copy_differ(lab: Lab) -> bytes:
+def make_a_copy_differ(lab: Lab, node: str = "west-0") -> bytes:
     """Gives what was written."""
     write_and_replicate(lab, mail := os.urandom(MIB))
     for _ in range(4):  # So that no journal has that write any more.
         write_and_replicate(lab, os.urandom(MIB), volume="db000.log")
     lab.wait_until_on_every_copy()
-    path = lab.volume_file("west-0", "mbx000", "db000.data")
-    lab.stop("west-0")
+    path = lab.volume_file(node, "mbx000", "db000.data")
+    lab.stop(node)
     with path.open("r+b") as file:  # As test_verify.py's flip().
         file.write(b"rot!")
     (path.parents[1] / "trust-volume-db000.data").touch()
-    lab.start("west-0")
+    lab.start(node)
     lab.wait_until_replicated()
     lab.wait_until_on_every_copy()
     return mail

@@ -1,6 +1,9 @@
 // A point that is listed can be promoted, and is what its drill showed.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
+#include "env/whole_file.h"
 #include "history/tests/rig.h"
 #include "inspect/moment.h"
 #include "inspect/timetable.h"
@@ -30,10 +33,13 @@ class Points : public testing::Test {
     ASSERT_OK(rig().hosts().reload(desk));
     rig().run_for(3s);
   }
-  // It has enough to keep its own points.
-  void leave_no_room_to_regain(const std::string& node) {
-    fake::Disk& disk = rig().machine(node).disk();
-    disk.faults().capacity = disk.bytes_used() + 5 * rig().config().journal_size;
+  // A file takes the place of the folder of overlays.
+  void keep_from_regaining(const std::string& node) {
+    for (const std::string& shard : std::views::keys(rig().config().shards)) {
+      const std::string path = simulator::folder_of(shard) + "/history/regained";
+      std::ignore = rig().machine(node).disk().remove(path);
+      ASSERT_OK(env::replace_file(rig().machine(node).disk(), path, ""));
+    }
   }
   void add_volume(std::uint64_t size) {
     reload([&](auto& file) { file.shards.at("s0").volumes.push_back({"new", size, "new"}); });
@@ -156,7 +162,7 @@ TEST_F(UnevenPoints, ATimeThatOnlyASlowCopyListedKeepsItsPoint) {
 }
 
 TEST_F(UnevenPoints, ANumberNamesItsPointOrNoneThoughTheCopiesAreAwayInTurn) {
-  leave_no_room_to_regain("west-0");
+  keep_from_regaining("west-0");
   const auto points = list_without("west-0");
   lose("west-1");
   int refused = 0;
@@ -216,7 +222,7 @@ TEST(Timetable, RefusesANumberThatTwoEpochsHave) {
 
 TEST_F(Points, NoEarlierOneIsTakenForOneThatASilentNodeMayHold) {
   ASSERT_NO_FATAL_FAILURE(start());
-  leave_no_room_to_regain("west-0");
+  keep_from_regaining("west-0");
   rig().machine("west-0").kill();
   rig().run_for(6s);
   const proto::Point wanted = newest();

@@ -204,7 +204,7 @@ TEST(Verify, ARepairIsInEachCopysNextListOfChanges) {
   rig.hosts().start("west-0");
   rig.run_for(20s);
   const SnapshotStatus before = rig.create({"before"}).value();
-  rig.run_for(5s);  // The trusted copy takes no snapshot, but regains it.
+  rig.world().run_for(5s);  // The trusted copy takes no snapshot, but regains it.
   const Bytes content = rig.read(before, "west-1", "s0.data").value();
   EXPECT_TRUE(rig.read(before, "west-0", "s0.data").value() == content);
 
@@ -212,7 +212,7 @@ TEST(Verify, ARepairIsInEachCopysNextListOfChanges) {
   rig.verify({.repair = true}, findings);
   ASSERT_EQ(findings.size(), 1);
   const SnapshotStatus after = rig.create({"after"}).value();
-  rig.run_for(5s);
+  rig.world().run_for(5s);
   for (const char* node : {"west-0", "west-1"}) {
     EXPECT_TRUE(rig.read(after, node, "s0.data").value() == content);
     const auto volume = rig.hosts().node(node)->open(
