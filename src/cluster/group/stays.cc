@@ -72,6 +72,7 @@ std::set<Removal> removed_since(const Edition& edition, const DatabaseOf& presen
   };
   DatabaseOf then = present;
   std::vector<std::string> removed;
+  std::set<Removal> removals;
   for (const Edition::Birth& birth : edition.births()) {
     const std::string& name = birth.volume();
     const auto stay = std::ranges::find_if(birth.stays(), ends_later);
@@ -83,11 +84,9 @@ std::set<Removal> removed_since(const Edition& edition, const DatabaseOf& presen
       removed.push_back(name);
     } else if (missed.contains(name) && birth.stamp() > known_birth(0) &&
                std::ranges::none_of(lives, &Edition::Stay::has_until)) {
-      then.emplace(name, name.substr(0, name.find('.')));
-      removed.push_back(name);
+      for (const auto& [volume, database] : present) removals.emplace(name, database);
     }
   }
-  std::set<Removal> removals;
   for (const std::string& gone : removed) {
     for (const auto& [volume, database] : present) {
       if (then.at(volume) == then.at(gone)) removals.emplace(gone, database);

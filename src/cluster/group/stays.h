@@ -19,8 +19,8 @@ DatabaseOf databases_in(const config::Config& config);
 // epoch. Call it before the edition is signed.
 void note_stays(const Edition& before, const DatabaseOf& leaving, std::uint64_t cut, Edition& next);
 // The volumes that the group had at that cut, and has lost since. 0.2.0 noted neither the time
-// of a removal nor the database. So those count if the copies name them as `missed`, each for the
-// database that its name implies.
+// of a removal nor the database. So those count if they are among the `missed`, which the cut may
+// have had, and then for every database.
 std::set<Removal> removed_since(const Edition& edition, const DatabaseOf& present,
                                 std::uint64_t epoch, std::uint64_t cut,
                                 const std::set<std::string>& missed);

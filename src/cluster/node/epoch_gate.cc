@@ -78,13 +78,13 @@ std::string EpochGate::problem() const {
   if (!doubt_ || !doubt_->is_asked || !is_open(*doubt_)) return "";
   if (doubt_->is_of_rejoin) {
     return fmt::format(
-        "does not rejoin, as {} and no two nodes confirm it. If you ordered that, run "
+        "does not rejoin, as {}. If you ordered that, run "
         "`tidemark rejoin --yes` again. If not, a node's key has been misused",
         doubt_->flaw);
   }
   return fmt::format(
-      "does not enter epoch {}, as {} and no two nodes confirm it. If you promoted site {:?}, run "
-      "`tidemark promote` again. If not, a node's key has been misused",
+      "does not enter epoch {}, as {}. If you promoted site {:?}, run `tidemark reload --yes`, "
+      "or `tidemark promote --yes` again. If not, a node's key has been misused",
       doubt_->record.epoch().number(), doubt_->flaw, doubt_->record.epoch().source_site());
 }
 
@@ -108,7 +108,6 @@ void EpochGate::ask() {
 void EpochGate::on_answers(const status::Answers& answers) {
   if (!doubt_) return;
   std::size_t witnesses = 0;
-  bool has_whole_site = false;
   bool is_signed = false;
   for (const auto& [name, status] : answers.nodes) {
     if (!config_.nodes.contains(name) ||
@@ -120,15 +119,14 @@ void EpochGate::on_answers(const status::Answers& answers) {
       continue;
     }
     ++witnesses;
-    has_whole_site |= config_.nodes_of(config_.nodes.at(name).site).size() == 1;
     is_signed |=
         !doubt_->is_of_rejoin && wire::check_warrant(env_.network, status.record().epoch());
   }
   doubt_->is_asked = true;
   doubt_->denials = witnesses == 0 && answers.silent.empty() ? doubt_->denials + 1 : 0;
-  if (witnesses >= 2 || has_whole_site || is_signed) {
+  if (is_signed) {
     const wire::SiteRecord confirmed = doubt_->record;
-    doubt_->is_of_rejoin ? vouch_for_rejoin(confirmed.epoch()) : vouch_for(confirmed.epoch());
+    vouch_for(confirmed.epoch());
     doubt_.reset();
     return events_.on_confirmed(confirmed);
   }

@@ -3,9 +3,10 @@
 //
 // It may if an operator signed or ordered that epoch. One of 0.1.0, or from before the authority
 // was replaced, has no signature that counts. Then every other node is asked, once a second, until
-// two say that they are in it, or the only node of a site does, or one shows a new signature.
+// one shows a new signature, or all deny that epoch. No number of nodes stands for an operator.
 //
-// The same goes for a rejoin, by which a node gives up its image. Only its own site is asked then.
+// The same goes for a rejoin, by which a node gives up its image. Only its own site is asked then,
+// and only an order ends that doubt.
 #pragma once
 
 #include "site/coordinator.h"

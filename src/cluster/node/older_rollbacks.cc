@@ -27,13 +27,32 @@ void move_rollbacks_into_layout(proto::ShardState& state) {
   state.clear_old_rolling_back();
 }
 
+void doubt_withheld_volumes(proto::ShardState& state) {
+  if (!state.has_layout()) return;
+  for (Volume& volume : *state.mutable_layout()->mutable_volumes()) {
+    if (!volume.is_withheld() || ship::rollback_of(volume) != nullptr) continue;
+    volume.mutable_mixed_by()->set_is_presumed(true);
+    // A carry-back may yet be given up.
+    if (ship::is_being_restored(volume)) {
+      *volume.mutable_restores()->rbegin()->mutable_rollback() = volume.mixed_by();
+    }
+  }
+}
+
+void end_doubt(Volume& volume) {
+  if (!volume.mixed_by().is_presumed()) return;
+  volume.clear_mixed_by();
+  if (ship::is_being_restored(volume)) volume.mutable_restores()->rbegin()->clear_rollback();
+}
+
 void note_promoted_rollbacks(const Copy& copy, bool is_older_promotion,
                              ship::proto::Layout& layout) {
   auto was_promoted = [&](const std::string& shard) {
     return wire::began_with(copy.record.epoch(), shard);
   };
   for (Volume& volume : *layout.mutable_volumes()) {
-    if (!volume.is_withheld() || volume.has_mixed_by() || !volume.restores().empty() ||
+    const bool is_noted = volume.has_mixed_by() && !volume.mixed_by().is_presumed();
+    if (!volume.is_withheld() || is_noted || !volume.restores().empty() ||
         !(is_older_promotion || ship::is_life_of_an_older_promotion(volume.life()))) {
       continue;
     }
@@ -44,6 +63,7 @@ void note_promoted_rollbacks(const Copy& copy, bool is_older_promotion,
           one.ended_because().empty() || std::ranges::all_of(one.shards(), was_promoted);
       if (tells && ship::is_name_of_an_undo(one.name()) && one.name() > volume.mixed_by().undo() &&
           std::ranges::count(one.databases(), database) > 0) {
+        volume.mutable_mixed_by()->clear_is_presumed();
         volume.mutable_mixed_by()->set_undo(one.name());
         volume.mutable_mixed_by()->set_undo_id(one.id());
       }

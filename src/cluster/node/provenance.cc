@@ -58,8 +58,10 @@ void Provenance::ask() {
     findings_.objection = read.error().message;
     return end_timer_->set(0ns);
   }
-  if (shards_.empty() ||
-      (question_.doubt != Doubt::kStranger && wire::check_warrant(env_.network, record_.epoch()))) {
+  // A trial may share the authority.
+  const bool may_be_a_trials =
+      question_.doubt == Doubt::kStranger || question_.doubt == Doubt::kOlder;
+  if (shards_.empty() || (!may_be_a_trials && wire::check_warrant(env_.network, record_.epoch()))) {
     return vouch();
   }
 
@@ -192,7 +194,9 @@ std::string Provenance::reason_to_wait() const {
   if (findings_.is_vouched_for || (findings_.is_outdated && !is_stranger)) return "";
   if (!findings_.objection.empty()) return findings_.objection;
   if (is_stranger) return "nobody who answers knows it";
-  if (findings_.is_group_upgraded && !had_stamp) return "nobody who answers knows its shards";
+  if (wire::check_warrant(env_.network, record_.epoch())) return "";
+  if (findings_.is_group_upgraded && question_.doubt == Doubt::kNeverStamped)
+    return "nobody who answers knows its shards";
   // Those who would know it may only be slow.
   if (!had_stamp && record_.committed().number() != 0) {
     if (findings_.has_site_committed) return "nobody who answers knows its committed cut";

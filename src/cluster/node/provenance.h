@@ -10,9 +10,10 @@
 //   its disk cannot be read                                                    | waits
 //   someone knows its promotion, its committed cut or one of its runs          | is taken
 //   it is a stranger                                                           | waits
-//   the operator signed its epoch                                              | is taken
+//   the operator signed its epoch, and it is no older shard                    | is taken
 //   the group is in a later epoch, in which it can only be an old disk         | is taken
 //   someone is in an earlier epoch, or knows other runs or only earlier cuts   | waits
+//   the operator signed its epoch                                              | is taken
 //   it missed the group's upgrade                                              | waits
 //   it holds a committed cut, unless etcd answers and the site has none yet    | waits
 //   nobody answers, and it would serve or fence                                | waits
@@ -34,6 +35,7 @@ class Provenance {
   enum class Doubt : std::uint8_t {
     kNeverStamped,  // As 0.1.0 left it.
     kLostItsStamp,  // A release that stamps folders has run on it.
+    kOlder,         // One shard, from before stores had stamps. It may have been copied in.
     kStranger,      // It came from elsewhere, perhaps from a trial under the same authority.
   };
   struct Question {

@@ -8,6 +8,7 @@
 #include "base/rules.h"
 #include "node/far_data.h"
 #include "node/layouts.h"
+#include "node/older_rollbacks.h"
 #include "source/exports.h"
 #include "status/problem_code.h"
 
@@ -324,7 +325,9 @@ void ServedVolumes::hold_for_restore(const std::set<VolumeId>& volumes,
 
 void ServedVolumes::commit_carry_back(const std::vector<std::string>& names, Callback<> done) {
   for (const std::string& name : names) {
-    entry_of(*state().mutable_layout(), name).set_life(new_life(copy_).append(kCarriedLife));
+    Volume& volume = entry_of(*state().mutable_layout(), name);
+    volume.set_life(new_life(copy_).append(kCarriedLife));
+    end_doubt(volume);
   }
   announce_layout();
   copy_.disk.save_state(std::move(done));

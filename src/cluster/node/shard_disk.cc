@@ -18,7 +18,7 @@
 namespace tidemark::node {
 namespace {
 
-constexpr std::uint32_t kStateFormat = 1;
+constexpr std::uint32_t kStateFormat = 2;  // Releases up to 0.2.1 wrote the first.
 
 bool has_ended(const proto::Rebuild& rebuild, const store::Store& store) {
   return rebuild.has_end() && store.imaged() >= Lsn{rebuild.end()};
@@ -115,7 +115,7 @@ Result<ShardDisk::Opened> ShardDisk::open_files(env::Env env, const store::Optio
   proto::ShardState& state = opened.state;
   if (!superblock->state().empty()) {
     if (!state.ParseFromString(superblock->state())) return fail("its state cannot be parsed");
-    TRY(wire::check_format("its state", state.format(), kStateFormat));
+    TRY(wire::check_stored_format("its state", state.format(), kStateFormat));
   }
   auto findings = history::read_folder(env.disk, options.folder, *superblock,
                                        is_a_cut(state.image()) ? state.kept() : ship::KeptCuts{});
@@ -178,8 +178,11 @@ Status ShardDisk::adopt(Result<Opened> opened) {
   occupied_ = std::move(opened->occupied);
   was_replicated_ = opened->was_replicated;
   state_ = std::move(opened->state);
+  if (state_.format() < kStateFormat) {
+    move_rollbacks_into_layout(state_);
+    doubt_withheld_volumes(state_);
+  }
   state_.set_format(kStateFormat);
-  move_rollbacks_into_layout(state_);
   store_ = std::move(store);
   // Whoever finds the disk current, or is told to overwrite it, releases them.
   if (state_.served_epoch() != 0 || (state_.has_record() && !has_been_in_step_)) {

@@ -119,8 +119,19 @@ void Coordinator::settle_refills(wire::SiteRecord& next) const {
   if (unheard.empty()) next.set_refills(record_.refills() + 1);
 }
 
+bool Coordinator::is_site_upgraded() const {
+  std::set<std::string> others = members_.nodes;
+  for (const auto& [caller, report] : reports_) {
+    if (report.record_format() >= wire::kRecordFormat) others.erase(callers_.peer(caller).name);
+  }
+  return others.empty();
+}
+
 wire::SiteRecord Coordinator::wanted_record() {
   wire::SiteRecord next = record_;
+  if (next.format() < wire::kRecordFormat && is_site_upgraded()) {
+    next.set_format(wire::kRecordFormat);
+  }
   settle_refills(next);
   const wire::Role role = wire::role_of(record_, members_.site);
   if (role == wire::Role::kDeposed) return next;
@@ -261,9 +272,10 @@ void Coordinator::decide() {
   auto note_success = [this] {
     if (std::exchange(has_failed_, false)) env_.log.info("etcd answers again");
   };
-  if (wire::same(next, stored_.value())) return note_success();
+  const wire::SiteRecord& stored = stored_.value();
+  if (wire::same(next, stored) && next.format() <= stored.format()) return note_success();
   is_busy_ = true;
-  stored_.swap(next, [this, note_success](wire::Swap) {
+  stored_.swap_in_its_format(next, [this, note_success](wire::Swap) {
     if (stored_.is_known()) note_success();
     on_etcd_answer();
   });

@@ -61,6 +61,7 @@ class Coordinator {
   void decide_soon();
   void decide();
   wire::SiteRecord wanted_record();
+  bool is_site_upgraded() const;
   void settle_refills(wire::SiteRecord& next) const;
   bool is_the_last(const wire::SiteRecord& record, wire::ShardId shard) const;
   wire::SiteRecord next_at_standby(const wire::SiteRecord& record, const Offers& offers);

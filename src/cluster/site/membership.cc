@@ -187,6 +187,7 @@ proto::Report Membership::make_report() {
   *report.mutable_record() = record_;
   report.set_wants_beats(true);
   report.set_keeps_cuts(true);
+  report.set_record_format(wire::kRecordFormat);
   if (!is_frozen_ && !passes_) events_.fill_report(report);
   return report;
 }

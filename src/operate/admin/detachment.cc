@@ -68,6 +68,23 @@ Status check_none_is_half_rolled_back(const config::Config& config,
   return {};
 }
 
+// 0.2.0 gave such a life as it promoted. A later release notes the doubt itself, once it runs.
+Status check_none_is_of_an_older_promotion(const config::Config& config,
+                                           const status::SiteStatus& status,
+                                           const std::set<std::string>& volumes) {
+  for (const std::string& volume : volumes) {
+    const auto life = status.coverage.lives.find(volume);
+    if (life == status.coverage.lives.end() || life->second.empty() || life->second.contains('.')) {
+      continue;
+    }
+    return fail(
+        "nothing was changed: the release that promoted database {} did not note half a rollback. "
+        "If none was under way, add --even-if-mixed",
+        status::databases_with(config, {volume}).front());
+  }
+  return {};
+}
+
 // Only a shard that serves says what it withholds, and in what state.
 std::vector<std::string> untold_shards(const config::Config& config,
                                        const status::Answers& answers) {
@@ -227,6 +244,7 @@ Status attach(Desk& desk, const std::string& site, const std::vector<std::string
   if (!takes_a_mix) {
     TRY(check_none_is_mixed(config, status, volumes));
     TRY(check_none_is_half_rolled_back(config, status, found));
+    TRY(check_none_is_of_an_older_promotion(config, status, volumes));
   }
   const bool ends_holds =
       takes_a_mix && end_carry_backs && !check_none_is_held(config, status, found);

@@ -5,7 +5,6 @@
 #include "admin/awaited_copies.h"
 #include "admin/consent.h"
 #include "admin/seen.h"
-#include "admin/signed_epoch.h"
 #include "base/rules.h"
 #include "config/quantity.h"
 #include "group/placement.h"
@@ -266,10 +265,14 @@ void Promotion::enter_unless_deposed(const wire::Epoch& epoch) {
 Status Promotion::check_begun(const wire::Epoch& epoch, const status::Answers& answers) const {
   const Status warranted = wire::check_warrant(env_.network, epoch);
   if (warranted || epoch.number() == 1 || options_.takes_one_nodes_word) return {};
-  if (has_witnesses(config_, options_.site, answers, epoch)) return {};
+  auto is_signed_again = [&](const auto& node) {
+    const wire::Epoch& its = node.second.record().epoch();
+    return wire::has_same_terms(its, epoch) && wire::check_warrant(env_.network, its);
+  };
+  if (std::ranges::any_of(answers.nodes, is_signed_again)) return {};
   return needs_yes(
-      "nothing was changed: epoch {}, which {}, is said to have begun, but {} and no two nodes "
-      "are in it. If you began it, add --yes. If not, a node's key has been misused",
+      "nothing was changed: epoch {}, which {}, is said to have begun, but {}. If you "
+      "began it, add --yes. If not, a node's key has been misused",
       epoch.number(), plan_of(epoch), warranted.error().message);
 }
 

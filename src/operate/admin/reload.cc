@@ -64,6 +64,7 @@ class Reload {
     TRY(unchanged(read_present(etcd)));
     TRY(unchanged(rehearse_patiently()));
     TRY(unchanged(check_adopters()));
+    TRY(unchanged(sign_the_epoch()));
     TRY(unchanged(group::check_fits_etcd(next_edition())));
     TRY(unchanged(check_idle_shards_files(etcd)));
     describe();
@@ -73,10 +74,6 @@ class Reload {
     }
     if (must_commit_first()) TRY(unchanged(await_commit()));
     if (is_a_fresh_removal()) TRY(unchanged(await_current_files()));
-    const auto signed_epoch = sign_epoch_again(desk_, source_, before_[source_],
-                                               latest().value_or(Edition{}).signed_epoch());
-    TRY(signed_epoch);
-    signed_epoch_ = *signed_epoch;
     const auto edition = is_present() ? Result<Edition>(*latest()) : accept(etcd);
     TRY(edition);
     // The standby takes only volumes that its config has.
@@ -130,6 +127,23 @@ class Reload {
     if (!before_[source_].nodes.empty()) return {};
     return fail("only the source accepts a config, and no node of site {} answers{}", source_,
                 causes_of(summarize(config_, source_, before_[source_])));
+  }
+
+  // Only nodes speak for an unsigned epoch, and the signature fences whoever has not entered it.
+  Status sign_the_epoch() {
+    const Bytes last = latest().value_or(Edition{}).signed_epoch();
+    const auto signed_epoch = sign_epoch_again(desk_, source_, before_[source_], last);
+    TRY(signed_epoch);
+    signed_epoch_ = *signed_epoch;
+    if (signed_epoch_.empty() || signed_epoch_ == last) return {};
+    const status::Answers& other = before_[standby_];
+    if (!other.nodes.empty() && other.highest.epoch().number() < epoch_) {
+      removals_.insert(fmt::format(
+          "take your word that site {} was promoted to epoch {}, which nobody has signed, and "
+          "fence site {}",
+          source_, epoch_, standby_));
+    }
+    return {};
   }
 
   void note_commit(const status::SiteStatus& status) {

@@ -6,6 +6,17 @@
 #include "wire/warrant.h"
 
 namespace tidemark::admin {
+namespace {
+
+bool has_witnesses(const config::Config& config, const std::string& site,
+                   const status::Answers& answers, const wire::Epoch& epoch) {
+  const auto witnesses = std::ranges::count_if(answers.nodes, [&](const auto& entry) {
+    return wire::has_same_terms(entry.second.record().epoch(), epoch);
+  });
+  return witnesses >= std::min<std::ptrdiff_t>(2, std::ssize(config.nodes_of(site)));
+}
+
+}  // namespace
 
 Result<Bytes> sign_epoch_again(const Desk& desk, const std::string& source,
                                const status::Answers& answers, const Bytes& last) {
@@ -22,14 +33,6 @@ Result<Bytes> sign_epoch_again(const Desk& desk, const std::string& source,
   epoch.clear_moves();
   TRY(wire::add_warrant(network, epoch));
   return epoch.SerializeAsString();
-}
-
-bool has_witnesses(const config::Config& config, const std::string& site,
-                   const status::Answers& answers, const wire::Epoch& epoch) {
-  const auto witnesses = std::ranges::count_if(answers.nodes, [&](const auto& entry) {
-    return wire::has_same_terms(entry.second.record().epoch(), epoch);
-  });
-  return witnesses >= std::min<std::ptrdiff_t>(2, std::ssize(config.nodes_of(site)));
 }
 
 }  // namespace tidemark::admin

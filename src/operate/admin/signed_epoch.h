@@ -10,8 +10,5 @@ namespace tidemark::admin {
 // none is needed, or if only one node of several speaks for the epoch.
 Result<Bytes> sign_epoch_again(const Desk& desk, const std::string& source,
                                const status::Answers& answers, const Bytes& last);
-// Whether two of the site's nodes are in that epoch, or its only one.
-bool has_witnesses(const config::Config& config, const std::string& site,
-                   const status::Answers& answers, const wire::Epoch& epoch);
 
 }  // namespace tidemark::admin

@@ -24,6 +24,7 @@ std::vector<Question> open_questions(Session& session, const config::Node& self,
     questions.push_back(
         {stamp == Stamp::kDamaged ? Doubt::kLostItsStamp : Doubt::kStranger, shard});
   }
+  for (const std::string& shard : stamps.older_stores) questions.push_back({Doubt::kOlder, shard});
   return questions;
 }
 

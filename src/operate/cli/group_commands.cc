@@ -11,7 +11,6 @@
 #include "group/placement.h"
 #include "notes/etcd_note.h"
 #include "rejoin/carry_back.h"
-#include "restore/unmarked_rollback.h"
 
 namespace tidemark::cli {
 namespace {
@@ -74,7 +73,6 @@ Status detach_shards(admin::Desk& desk, const Options& options) {
 Status attach_databases(admin::Desk& desk, const std::string& site, const Options& options) {
   auto on_plan = [](const std::vector<std::string>& chosen) { report()["databases"] = chosen; };
   on_plan({});
-  if (!options.takes_a_mix) TRY(restore::check_no_unmarked_rollback(desk, site, options.names));
   return admin::attach(desk, site, options.names, options.yes, options.takes_a_mix,
                        rejoin::ending_mixes_at(desk), on_plan);
 }

@@ -128,7 +128,11 @@ Status check_stores(Stamps& stamps, const config::Config& config, const config::
     const auto text = read_stamp(path);
     if (!text) {
       // Earlier releases left neither.
-      if (has_pattern || text.error().code != ENOENT) others[shard] = Stamp::kMissing;
+      if (has_pattern || text.error().code != ENOENT) {
+        others[shard] = Stamp::kMissing;
+      } else {
+        stamps.older_stores.insert(shard);
+      }
       continue;
     }
     const std::string id = store::folder_id_in(*text);

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "base/result.h"
 #include "config/config.h"
@@ -18,6 +19,7 @@ struct Stamps {
   // By shard, the stores that are not known to have been made in this folder. One from another
   // folder under the same authority counts as kMissing.
   std::map<std::string, Stamp> of_other_stores;
+  std::set<std::string> older_stores;  // From a release that stamped no store.
 };
 
 // Refuses another's folder. A stamp that is missing or damaged says nothing. Both calls block.

@@ -14,6 +14,9 @@
 namespace tidemark::os {
 namespace {
 
+// The store's format. An earlier command would plan by answers that it understands only in part.
+constexpr std::uint32_t kGeneration = 4;
+
 using Acceptor = Callback<std::unique_ptr<env::Channel>>;
 
 constexpr std::size_t kTlsThreads = 4;                  // Each moves over 1 GB a second.
@@ -71,6 +74,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
                                         env::ChannelEvents events) override {
     Hello hello;
     hello.set_service(service);
+    hello.set_generation(kGeneration);
     hello.set_channel(transport_.reactor.random());
     hello.set_bulk(options.bulk);
     hello.set_silence_limit_ns(options.silence_limit.count());
@@ -118,6 +122,9 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
     auto connection = lobby_.release(from);
     Hello hello;
     if (!hello.ParseFromString(frame.message.head)) return from.refuse("the hello is malformed");
+    if (from.peer().is_operator && hello.generation() < kGeneration) {
+      return from.refuse("this command is of an earlier release than the node: upgrade it");
+    }
     const Status met = take_introduction(transport_, from.peer(), frame);
     if (!met) return from.refuse(met.error().message);
     if (hello.joins()) return join(std::move(connection), hello);

@@ -64,7 +64,7 @@ std::string_view to_string(Role role) {
 
 SiteRecord record_entering(const Epoch& epoch, const std::string& site) {
   SiteRecord record;
-  record.set_format(kRecordFormat);
+  record.set_format(kFirstRecordFormat);
   *record.mutable_epoch() = epoch;
   record.set_deposed(epoch.source_site() != site);
   return record;
@@ -95,10 +95,12 @@ bool awaits_rejoin(const SiteRecord& record, const std::string& site) {
 
 bool raise(SiteRecord& record, const SiteRecord& other) {
   if (stage(other) < stage(record)) return false;
-  if (stage(other) > stage(record)) {
-    record = other;
-    return true;
-  }
+  const std::uint32_t format = std::max(record.format(), std::min(other.format(), kRecordFormat));
+  const bool later_format = format != record.format();
+  const bool later_stage = stage(other) > stage(record);
+  if (later_stage) record = other;
+  record.set_format(format);
+  if (later_stage) return true;
   const bool later_cut = std::is_gt(compare_commits(other, record));
   const bool higher_floor = other.floor() > record.floor();
   if (later_cut) {
@@ -120,7 +122,8 @@ bool raise(SiteRecord& record, const SiteRecord& other) {
     new_heir = true;
   }
   const bool new_move = other.has_epoch() && add_moves_of(*record.mutable_epoch(), other.epoch());
-  return later_cut || higher_floor || more_refills || new_standby || new_heir || new_move;
+  return later_format || later_cut || higher_floor || more_refills || new_standby || new_heir ||
+         new_move;
 }
 
 bool changes_epoch(const SiteRecord& record, const SiteRecord& other) {
@@ -154,10 +157,16 @@ Status check_format(std::string_view what, std::uint32_t found, std::uint32_t kn
               what, found, known);
 }
 
+Status check_stored_format(std::string_view what, std::uint32_t found, std::uint32_t newest) {
+  if (found >= 1 && found <= newest) return {};
+  return fail("{} has format {}, but this build knows only up to format {}: run one that knows it",
+              what, found, newest);
+}
+
 Result<SiteRecord> parse_record(const Bytes& bytes) {
   auto record = unpack<SiteRecord>(bytes);
   if (!record) return fail("the site record in etcd cannot be parsed");
-  TRY(check_format("the site record in etcd", record->format(), kRecordFormat));
+  TRY(check_stored_format("the site record in etcd", record->format(), kRecordFormat));
   return *record;
 }
 

@@ -9,7 +9,10 @@
 
 namespace tidemark::wire {
 
-inline constexpr std::uint32_t kRecordFormat = 1;
+// Both have one layout, and releases up to 0.2.1 refuse the second. A record begins in the first,
+// and the leader raises it once every node of the site reads the second.
+inline constexpr std::uint32_t kFirstRecordFormat = 1;
+inline constexpr std::uint32_t kRecordFormat = 2;
 
 enum class Role { kSource, kStandby, kDeposed };
 // This epoch or an earlier one may have begun without some answered writes.
@@ -47,6 +50,8 @@ std::uint64_t lowest_live_number(const SiteRecord& record);
 
 // Refuses a format that this build does not know.
 Status check_format(std::string_view what, std::uint32_t found, std::uint32_t known);
+// The same for what is stored, of which every earlier format opens.
+Status check_stored_format(std::string_view what, std::uint32_t found, std::uint32_t newest);
 Result<SiteRecord> parse_record(const Bytes& bytes);
 
 }  // namespace tidemark::wire

@@ -21,7 +21,7 @@ template <typename T>
 Result<T> parse_value(const std::string& key, const env::Entry& entry, std::uint32_t format) {
   if (entry.value.empty()) return T{};
   T value = unpack<T>(entry.value).value_or(T{});
-  TRY(check_format("etcd's " + key, value.format(), format));
+  TRY(check_stored_format("etcd's " + key, value.format(), format));
   return value;
 }
 
@@ -58,6 +58,10 @@ class Register {
   // Replaces the value that it last knew.
   void swap(T next, Callback<Swap> done) {
     next.set_format(format_);
+    swap_in_its_format(std::move(next), std::move(done));
+  }
+  // For a key that earlier releases must still be able to read.
+  void swap_in_its_format(T next, Callback<Swap> done) {
     Bytes bytes = next.SerializeAsString();
     auto conclude = [this, next, bytes, done = std::move(done)](const auto& swapped) mutable {
       if (!swapped) {

@@ -253,6 +253,7 @@ Status HistoryService::keep_snapshot(wire::CallerId id, proto::NamedSnapshot abo
   const proto::Point listed = std::exchange(*about.mutable_point(), caller.snapshot->point());
   if (listed.unix_ms() != 0) about.mutable_point()->set_unix_ms(listed.unix_ms());
   *about.mutable_point()->mutable_removed() = listed.removed();
+  *about.mutable_point()->mutable_former_shards() = listed.former_shards();
   about.clear_volumes();
   const auto& configured = config_.shards.at(shard_).volumes;
   for (const proto::PastVolume& volume : volumes_of_view(caller)) {

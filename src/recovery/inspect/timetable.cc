@@ -129,6 +129,9 @@ std::vector<history::proto::Point> Timetable::points_where(const config::Config&
     point.set_epoch(key.epoch);
     if (!is_whole) point.mutable_evicted()->Assign(entry.evicted.begin(), entry.evicted.end());
     point.mutable_removed()->Assign(entry.removed.begin(), entry.removed.end());
+    std::set<std::uint64_t> former = entry.needed;
+    for (const std::string& name : std::views::keys(config.shards)) former.erase(id_of(name));
+    point.mutable_former_shards()->Assign(former.begin(), former.end());
     point.set_unix_ms(std::max(date_ms, free_ms));
     point.mutable_members()->mutable_shards()->Assign(entry.holders.begin(), entry.holders.end());
   }

@@ -10,7 +10,7 @@
 namespace tidemark::bandwidth {
 
 inline constexpr const char* kCapKey = "bandwidth-cap";
-inline constexpr std::uint32_t kCapFormat = 1;
+inline constexpr std::uint32_t kCapFormat = 2;  // As format 1, which earlier releases write.
 
 // Signs it, and puts it in that site's etcd. None: go back to the config's. Zero: no limit.
 void set_cap(env::Env env, const std::string& site, std::optional<std::uint64_t> cap,

@@ -23,7 +23,7 @@ CapKeeper::CapKeeper(env::Env env, std::string site, const std::string& data_dir
       worker_(env.loop.worker("cap", env::Priority::kBackground)) {
   const auto stored = wire::unpack<proto::Cap>(stored_);
   // By its signature, so that a damaged stamp outranks no order.
-  if (stored && stored->format() == kCapFormat) judge(*stored);
+  if (stored && wire::check_stored_format(path_, stored->format(), kCapFormat)) judge(*stored);
   timer_->set(kInterval);
 }
 
@@ -43,7 +43,8 @@ void CapKeeper::consider(const env::Entry& entry) {
   if (std::exchange(judged_, entry.value) != entry.value) judge(*found);
   store();
   // Stamps only rise by this, so nodes that differ do not take turns.
-  if (found->stamp() < kept_->stamp() || (entry.value.empty() && kept_->is_set())) {
+  const bool lacks_an_unsigned_one = found->stamp() == 0 && !found->is_set() && kept_->is_set();
+  if (found->stamp() < kept_->stamp() || lacks_an_unsigned_one || found->format() < kCapFormat) {
     env_.etcd.compare_and_swap(kCapKey, entry.revision, kept_->SerializeAsString(),
                                [](const auto&) {});
   }

@@ -3,7 +3,8 @@
 //
 // A node takes the first value that it ever sees as it is, since releases up to 0.2.0 did not sign.
 // From then on it takes only a later, signed one. It stores that, and gives it back to an etcd
-// that has an earlier one.
+// that has an earlier one. It keeps the key in the newest format, even with no cap, so that the
+// `limit` of an earlier release fails.
 #pragma once
 
 #include "bandwidth/cap.h"

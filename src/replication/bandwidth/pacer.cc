@@ -4,6 +4,7 @@
 
 #include "bandwidth/cap.h"
 #include "wire/pack.h"
+#include "wire/record.h"
 
 namespace tidemark::bandwidth {
 namespace {
@@ -101,7 +102,8 @@ void Pacer::read_cap() {
     has_asked_for_cap_ = true;
     if (entry) {
       const auto value = wire::unpack<proto::Cap>(entry->value);
-      const bool is_known = value && value->format() == kCapFormat;
+      const bool is_known =
+          value && wire::check_stored_format(kCapKey, value->format(), kCapFormat);
       if (!is_known && entry->revision != unknown_cap_ && !entry->value.empty()) {
         unknown_cap_ = entry->revision;
         env_.log.error("the key {} in etcd is not of format {}: using the configured cap", kCapKey,

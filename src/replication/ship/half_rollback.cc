@@ -38,6 +38,13 @@ bool needs_snapshot(const proto::Layout& layout, std::uint64_t id, const std::st
 }
 
 std::string how_to_end(const Rollback& rollback, const std::string& database) {
+  if (rollback.is_presumed()) {
+    return fmt::format(
+        "it may be, as an earlier release withheld it and need not have kept a note. If no "
+        "rollback of it was ever interrupted, run `tidemark attach {0} --even-if-mixed`. Otherwise "
+        "`tidemark rollback {0} --to SNAPSHOT` makes it whole",
+        database);
+  }
   if (rollback.to().empty() && !rollback.undo().empty()) {
     return fmt::format(
         "so it seems, but the release that promoted it kept no note. Run that rollback again, or "

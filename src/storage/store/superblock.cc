@@ -12,8 +12,8 @@ namespace tidemark::store {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'T', 'M', 'S', 'T', 'O', 'R', 'E', '\n'};
-constexpr std::uint32_t kVersion = 3;
-constexpr std::uint32_t kOldestVersion = 1;  // Opens as it is, and is saved as the newest.
+constexpr std::uint32_t kVersion = 4;
+constexpr std::uint32_t kOldestVersion = 1;  // Opens as it is, and is at once saved as the newest.
 
 struct SlotHeader {
   std::uint64_t checksum = 0;  // Of the rest of the header, and the body.
@@ -86,6 +86,10 @@ Result<pb::Superblock> SuperblockFile::read(bool will_write) {
     TRY(write_slot(1, first->bytes));
   }
   sequence_ = newest.header.sequence;
+  // An earlier release must be shut out before anything else of the store changes.
+  if (will_write && newest.header.version < kVersion) {
+    TRY(write(newest.bytes.substr(sizeof(SlotHeader))));
+  }
   return contents;
 }
 
