@@ -36,11 +36,13 @@ DatabaseOf databases_in(const config::Config& config) {
   return databases;
 }
 
-void note_stays(const Edition& before, const DatabaseOf& leaving, std::uint64_t cut,
-                Edition& next) {
-  Edition::Moment now;
-  now.set_epoch(next.version().epoch());
-  now.set_cut(cut);
+void note_stays(const Edition& before, const DatabaseOf& leaving, Cuts cuts, Edition& next) {
+  auto after = [&](std::uint64_t cut) {
+    Edition::Moment moment;
+    moment.set_epoch(next.version().epoch());
+    moment.set_cut(cut);
+    return moment;
+  };
   std::set<std::string_view> present;
   for (const Edition::Birth& birth : before.births()) {
     if (!birth.is_removed()) present.insert(birth.volume());
@@ -51,12 +53,13 @@ void note_stays(const Edition& before, const DatabaseOf& leaving, std::uint64_t 
     if (const auto gone = leaving.find(birth.volume()); gone != leaving.end()) {
       if (!is_open && !stays.empty()) continue;  // Only a node that was away still had it.
       Edition::Stay& stay = is_open ? *stays.rbegin() : *stays.Add();
-      *stay.mutable_until() = now;
+      *stay.mutable_until() = after(std::max(cuts.committed, cuts.newest));
       stay.set_database(gone->second);
       if (!birth.is_removed() && present.contains(birth.volume())) stays.Add();
     } else if (!birth.is_removed() && !is_open && is_accepted(before.version()) &&
                !present.contains(birth.volume())) {
-      *stays.Add()->mutable_from() = now;
+      // A source that restarts may give the numbers of uncommitted cuts again.
+      *stays.Add()->mutable_from() = after(cuts.committed);
     }
   }
 }

@@ -15,9 +15,14 @@ using DatabaseOf = std::map<std::string, std::string>;  // By volume.
 using Removal = std::pair<std::string, std::string>;
 
 DatabaseOf databases_in(const config::Config& config);
-// Notes in `next` what it adds to `before`, and what leaves its database, after `cut` of its own
-// epoch. Call it before the edition is signed.
-void note_stays(const Edition& before, const DatabaseOf& leaving, std::uint64_t cut, Edition& next);
+// Where a reload lies among the cuts of its epoch. A backlog is between the two.
+struct Cuts {
+  std::uint64_t committed = 0;
+  std::uint64_t newest = 0;  // At the source.
+};
+// Notes in `next` what it adds to `before`, and what leaves its database. Call it before the
+// edition is signed.
+void note_stays(const Edition& before, const DatabaseOf& leaving, Cuts cuts, Edition& next);
 // The volumes that the group had at that cut, and has lost since. 0.2.0 noted neither the time
 // of a removal nor the database. So those count if they are among the `missed`, which the cut may
 // have had, and then for every database.

@@ -181,7 +181,7 @@ site::Members Node::members() const {
   return {self_.site,
           {nodes.begin(), nodes.end()},
           {shards.begin(), shards.end()},
-          status::spanning_databases(config_)};
+          status::spanning_databases(config_, keeper_.edition())};
 }
 
 std::vector<RoomToKeep::Unsaved> Node::unsaved() const {

@@ -78,7 +78,8 @@ std::vector<history::WayBack> Promoting::cuts_to_return_to() const {
     for (const ship::proto::Volume& volume : now.volumes()) {
       const VolumeId id = volume_id(volume.name());
       if (has_left(copy_, volume) || !(is_whole ? is_covered() : wire::lists(listed, id))) continue;
-      const bool is_newer = ship::find_volume(then, volume.name()) == nullptr;
+      const bool is_newer =
+          wire::is_later(listed, id) || ship::find_volume(then, volume.name()) == nullptr;
       // The layer may have the content of an earlier volume of that name.
       if (is_newer && (!is_whole || store().reborn_as(id) != 0)) {
         way.to_blank.push_back({id, 0, ship::size_of(volume)});

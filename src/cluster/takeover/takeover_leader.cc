@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "group/needed_config.h"
 
 namespace tidemark::takeover {
 namespace {
@@ -185,6 +186,7 @@ void TakeoverLeader::act(const std::string& shard, Case& absent) {
         env_, shard_key, configured.terms.volumes,
         mirror::Collector::Events{[this, &shard, &absent] { seal_if_fenced(shard, absent); }});
   } else if (mirror::is_sealed(shard_key) && !absent.stand_in) {
+    if (absent.config_suits != absent.key.entry.revision) return check_config(shard, absent);
     env_.log.info("{}: its last writes are safe; standing in for its node", shard);
     absent.stand_in = std::make_unique<StandIn>(env_, cuts_, pacing_, configured, absent.key,
                                                 !absent.is_from_before, [this, &absent] {
@@ -192,6 +194,19 @@ void TakeoverLeader::act(const std::string& shard, Case& absent) {
                                                   absent.stand_in.reset();
                                                 });
   }
+}
+
+// After a failure, the next look tries again.
+void TakeoverLeader::check_config(const std::string& shard, Case& absent) {
+  if (std::exchange(absent.is_checking_config, true)) return;
+  auto on_checked = [this, &shard, &absent, seal = absent.key.entry.revision](const Status& suits) {
+    absent.is_checking_config = false;
+    absent.config_problem = suits ? "" : suits.error().message;
+    if (!suits || seal != absent.key.entry.revision) return;
+    absent.config_suits = seal;
+    if (absent.absent_since && !absent.stale_value) act(shard, absent);
+  };
+  group::check_needed_config(env_.etcd, shard, group_.config, lifetime_.guard(on_checked));
 }
 
 void TakeoverLeader::seal_if_fenced(const std::string& shard, Case& absent) {
@@ -229,6 +244,7 @@ std::string TakeoverLeader::obstacle_of(const std::string& shard, const Case& ab
     return "it was not mirrored";
   }
   if (absent.collector) return absent.collector->problem();
+  if (mirror::is_sealed(shard_key) && !absent.config_problem.empty()) return absent.config_problem;
   for (const mirror::proto::TailName& tail : shard_key.tails()) {
     if (orphans_.contains(tail.id())) continue;
     return fmt::format("its neighbour {} is away, has restarted or still hears from it",

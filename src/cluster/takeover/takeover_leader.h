@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "group/group.pb.h"
 #include "takeover/stand_in.h"
 #include "wire/callers.h"
 
@@ -18,6 +19,7 @@ struct Group {
   std::map<std::string, StandIn::Shard> shards;
   std::uint64_t journal_bytes = 0;
   std::optional<Nanos> move_after;
+  group::proto::Version config;  // That all this is from.
 };
 
 // As in admin.proto's LocalCopy.
@@ -62,6 +64,9 @@ class TakeoverLeader {
     std::optional<Bytes> stale_value;  // What the key held when etcd was seen to go backwards.
     bool is_writing = false;
     bool is_from_before = false;  // Its absence began before this node did.
+    bool is_checking_config = false;
+    env::Revision config_suits{};  // The seal since which this node's was found late enough.
+    std::string config_problem;
     std::unique_ptr<mirror::Collector> collector;
     std::unique_ptr<StandIn> stand_in;
   };
@@ -71,6 +76,7 @@ class TakeoverLeader {
   void look();
   void on_keys(std::map<std::string, env::Entry> entries);
   void act(const std::string& shard, Case& absent);
+  void check_config(const std::string& shard, Case& absent);
   void seal_if_fenced(const std::string& shard, Case& absent);
   void write(const std::string& shard, Case& absent, mirror::ShardKey next);
   std::string obstacle_of(const std::string& shard, const Case& absent) const;

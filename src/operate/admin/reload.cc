@@ -489,6 +489,15 @@ class Reload {
     return leaving;
   }
 
+  std::uint64_t newest_cut() const {
+    std::uint64_t newest = 0;
+    for (const auto& [node, answer] : before_.at(source_).nodes) {
+      if (answer.record().epoch().number() != epoch_) continue;
+      newest = std::max(newest, answer.cuts().highest_number());
+    }
+    return newest;
+  }
+
   Edition next_edition() const {
     std::vector<Edition> earlier;
     std::uint64_t serial = 1;  // The leader's first, which only silent nodes may hold.
@@ -506,7 +515,8 @@ class Reload {
       }
     }
     Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
-    group::note_stays(latest().value_or(Edition{}), leaving_their_databases(), cut_, edition);
+    group::note_stays(latest().value_or(Edition{}), leaving_their_databases(), {cut_, newest_cut()},
+                      edition);
     const auto adopters = adopters_in(before_.at(source_).highest.epoch());
     for (Edition::Birth& birth : *edition.mutable_births()) {
       if (birth.is_removed()) birth.clear_adopter();

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/rules.h"
+#include "group/stays.h"
 #include "status/site_status.h"
 #include "wire/pack.h"
 
@@ -71,8 +72,8 @@ std::set<std::string> not_kept(const config::Shard& shard, const Shard& copy,
   for (const wire::Parting& parting : record.members().partings()) {
     for (const config::Volume& volume : shard.volumes) {
       const VolumeId id = volume_id(volume.name);
-      if (wire::lists(parting, id) && !has_kept(copy, parting.cut(), id) &&
-          !is_newer(copy, parting.cut(), id)) {
+      if (wire::lists(parting, id) && !wire::is_later(parting, id) &&
+          !has_kept(copy, parting.cut(), id) && !is_newer(copy, parting.cut(), id)) {
         lacking.insert(volume.name);
       }
     }
@@ -82,12 +83,21 @@ std::set<std::string> not_kept(const config::Shard& shard, const Shard& copy,
 
 }  // namespace
 
-std::vector<wire::Database> spanning_databases(const config::Config& config) {
+std::vector<wire::Database> spanning_databases(const config::Config& config,
+                                               const group::Edition& edition) {
+  std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> added_after;
+  for (const auto& [cut, volumes] : group::arrivals_in(edition)) {
+    for (const std::string& volume : volumes) added_after[volume] = cut;
+  }
   std::map<std::string, wire::Database> all;
   for (const auto& [name, shard] : config.shards) {
     for (const config::Volume& volume : shard.volumes) {
-      all[volume.database].shards.insert(wire::shard_id(name));
-      all[volume.database].volumes.push_back(volume_id(volume.name));
+      wire::Database& database = all[volume.database];
+      const VolumeId id = volume_id(volume.name);
+      database.shards.insert(wire::shard_id(name));
+      database.volumes.push_back(id);
+      database.shard_of[id] = wire::shard_id(name);
+      if (added_after.contains(volume.name)) database.added_after[id] = added_after[volume.name];
     }
   }
   std::vector<wire::Database> spanning;
@@ -216,6 +226,11 @@ std::vector<wire::Parting> choose_partings(const config::Config& config, const A
     }
     lacking.merge(of_node[chosen]);
   }
+  std::erase_if(lacking, [&](const std::string& volume) {
+    return std::ranges::any_of(record.members().partings(), [&](const wire::Parting& parting) {
+      return wire::is_later(parting, volume_id(volume));
+    });
+  });
   std::set<std::uint32_t> wanted;
   for (const std::string& volume : withheld) wanted.insert(std::to_underlying(volume_id(volume)));
   for (const std::string& volume : whole_databases(config, lacking)) {
@@ -227,7 +242,8 @@ std::vector<wire::Parting> choose_partings(const config::Config& config, const A
       if (!lacks.contains(copy.name())) return;
       for (const config::Volume& volume : config.shards.at(copy.name()).volumes) {
         const VolumeId id = volume_id(volume.name);
-        if (wire::lists(parting, id) && is_newer(copy, parting.cut(), id)) {
+        if (wire::lists(parting, id) && !wire::is_later(parting, id) &&
+            is_newer(copy, parting.cut(), id)) {
           wanted.erase(std::to_underlying(id));
         }
       }
@@ -235,7 +251,9 @@ std::vector<wire::Parting> choose_partings(const config::Config& config, const A
     wire::Parting kept;
     *kept.mutable_cut() = parting.cut();
     for (const std::uint32_t volume : parting.volumes()) {
-      if (wanted.contains(volume)) kept.add_volumes(volume);
+      if (!wanted.contains(volume)) continue;
+      kept.add_volumes(volume);
+      if (wire::is_later(parting, VolumeId{volume})) kept.add_later(volume);
     }
     if (!kept.volumes().empty()) partings.push_back(std::move(kept));
   }
@@ -252,8 +270,10 @@ std::set<std::string> whole_at_their_partings(const config::Config& config, cons
       auto goes_back = [&](const wire::Parting& parting) {
         return wire::lists(parting, id) && has_kept(copy, parting.cut(), id);
       };
-      if (std::ranges::any_of(epoch.partings(), goes_back) &&
-          std::ranges::count(copy.returnable_volumes(), volume.name) > 0) {
+      auto goes_blank = [&](const wire::Parting& parting) { return wire::is_later(parting, id); };
+      if (std::ranges::any_of(epoch.partings(), goes_blank) ||
+          (std::ranges::any_of(epoch.partings(), goes_back) &&
+           std::ranges::count(copy.returnable_volumes(), volume.name) > 0)) {
         whole.insert(volume.name);
       }
     }

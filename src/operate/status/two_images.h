@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "group/edition.h"
 #include "status/survey.h"
 #include "wire/images.h"
 
@@ -32,7 +33,8 @@ struct Keeping {
   std::string fullest_node;
 };
 
-std::vector<wire::Database> spanning_databases(const config::Config& config);
+std::vector<wire::Database> spanning_databases(const config::Config& config,
+                                               const group::Edition& edition);
 
 // Moves what a copy's status says of its image to `newest`.
 void set_newest_apart(admin::proto::ShardStatus& copy);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <optional>
 #include <utility>
 
 #include "base/rules.h"
@@ -33,10 +34,10 @@ bool covers(const SiteRecord& record, const Database& database) {
   });
 }
 
-const CutName* parted_at(const SiteRecord& record, const Database& database) {
+const Parting* parting_of(const SiteRecord& record, const Database& database) {
   for (const Parting& parting : record.members().partings()) {
     auto is_listed = [&](VolumeId volume) { return lists(parting, volume); };
-    if (std::ranges::any_of(database.volumes, is_listed)) return &parting.cut();
+    if (std::ranges::any_of(database.volumes, is_listed)) return &parting;
   }
   return nullptr;
 }
@@ -62,10 +63,45 @@ void add(Partings& partings, const Parting& more) {
   auto same = std::ranges::find(partings, more.cut().number(), number_of);
   Parting& parting = same == partings.end() ? *partings.Add() : *same;
   *parting.mutable_cut() = more.cut();
-  std::set<std::uint32_t> volumes(parting.volumes().begin(), parting.volumes().end());
-  volumes.insert(more.volumes().begin(), more.volumes().end());
-  parting.mutable_volumes()->Assign(volumes.begin(), volumes.end());
+  auto unite = [](auto& ids, const auto& others) {
+    std::set<std::uint32_t> all(ids.begin(), ids.end());
+    all.insert(others.begin(), others.end());
+    ids.Assign(all.begin(), all.end());
+  };
+  unite(*parting.mutable_volumes(), more.volumes());
+  unite(*parting.mutable_later(), more.later());
   std::ranges::sort(partings, {}, number_of);
+}
+
+std::uint64_t last_commit_of(const SiteRecord& record, ShardId shard) {
+  const std::uint64_t id = std::to_underlying(shard);
+  if (has(record.members().shards(), id) || is_left_behind(record, shard)) {
+    return last_cut_of(record, shard);
+  }
+  const auto found = record.members().detached_after().find(id);
+  return found == record.members().detached_after().end() ? 0 : found->second;
+}
+
+// None if the database has gained a volume that may have had content then, on a shard that the cut
+// lacks. No cut has all of it in that case.
+std::optional<Parting> part_at(const CutName& cut, const Database& database,
+                               const SiteRecord& before) {
+  const Parting* known = parting_of(before, database);
+  Parting parting;
+  *parting.mutable_cut() = cut;
+  for (const VolumeId volume : database.volumes) {
+    parting.add_volumes(std::to_underlying(volume));
+    const auto added = database.added_after.find(volume);
+    if (added != database.added_after.end() &&
+        added->second >= std::pair(before.epoch().number(), cut.number()) &&
+        rule_holds("a-later-volume-was-blank")) {
+      parting.add_later(std::to_underlying(volume));
+    } else if (known != nullptr && !lists(*known, volume) &&
+               last_commit_of(before, database.shard_of.at(volume)) < cut.number()) {
+      return std::nullopt;
+    }
+  }
+  return parting;
 }
 
 Partings partings_of(const SiteRecord& before, const std::vector<Database>& databases,
@@ -73,13 +109,11 @@ Partings partings_of(const SiteRecord& before, const std::vector<Database>& data
   Partings partings;
   for (const Database& database : databases) {
     if (covers(next, database)) continue;
-    const CutName* cut = parted_at(before, database);
-    if (cut == nullptr && covers(before, database)) cut = &before.committed();
-    if (cut == nullptr || cut->number() == 0) continue;
-    Parting parting;
-    *parting.mutable_cut() = *cut;
-    for (const VolumeId volume : database.volumes) parting.add_volumes(std::to_underlying(volume));
-    add(partings, parting);
+    const Parting* known = parting_of(before, database);
+    if (known == nullptr && !covers(before, database)) continue;
+    const CutName& cut = known != nullptr ? known->cut() : before.committed();
+    if (cut.number() == 0) continue;
+    if (const auto parting = part_at(cut, database, before)) add(partings, *parting);
   }
   return partings;
 }
@@ -92,6 +126,10 @@ void raise_version(SiteRecord& record) {
 
 bool lists(const Parting& parting, VolumeId volume) {
   return std::ranges::binary_search(parting.volumes(), std::to_underlying(volume));
+}
+
+bool is_later(const Parting& parting, VolumeId volume) {
+  return std::ranges::binary_search(parting.later(), std::to_underlying(volume));
 }
 
 bool is_left_behind(const SiteRecord& record, ShardId shard) {
@@ -107,10 +145,7 @@ std::uint64_t last_cut_of(const SiteRecord& record, ShardId shard) {
 
 std::uint64_t last_commit_with(const SiteRecord& record, std::string_view shard) {
   const ShardId id = shard_id(shard);
-  if (is_member(record, shard) || is_left_behind(record, id)) return last_cut_of(record, id);
-  const auto& detached = record.members().detached_after();
-  const auto found = detached.find(std::to_underlying(id));
-  return found == detached.end() ? 0 : found->second;
+  return is_member(record, shard) ? last_cut_of(record, id) : last_commit_of(record, id);
 }
 
 SiteRecord as_whole(SiteRecord record) {

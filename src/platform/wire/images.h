@@ -6,6 +6,7 @@
 // names the last cut that had them all.
 #pragma once
 
+#include <map>
 #include <set>
 #include <vector>
 
@@ -18,10 +19,14 @@ namespace tidemark::wire {
 struct Database {
   std::set<ShardId> shards;
   std::vector<VolumeId> volumes;
+  std::map<VolumeId, ShardId> shard_of;
+  // Of those that a reload added: the epoch and the number of a cut that came before.
+  std::map<VolumeId, std::pair<std::uint64_t, std::uint64_t>> added_after;
 };
 
 inline bool has_two_images(const SiteRecord& record) { return record.members().has_whole(); }
 bool lists(const Parting& parting, VolumeId volume);
+bool is_later(const Parting& parting, VolumeId volume);
 bool is_left_behind(const SiteRecord& record, ShardId shard);
 // No later commit has covered the shard.
 std::uint64_t last_cut_of(const SiteRecord& record, ShardId shard);

@@ -583,7 +583,10 @@ void HistoryService::describe_partings(proto::State& state) const {
     const ship::KeptCuts kept = inbox_->find_all({parting});
     for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
       if (!wire::lists(parting, volume_id(volume.name))) continue;
-      (*state.mutable_parted_at())[volume.name] = kept.empty() ? 0 : parting.cut().number();
+      const bool is_later = wire::is_later(parting, volume_id(volume.name));
+      (*state.mutable_parted_at())[volume.name] =
+          kept.empty() && !is_later ? 0 : parting.cut().number();
+      if (is_later) (*state.mutable_parted()->mutable_whole_sizes())[volume.name] = 0;
       if (kept.empty()) continue;
       const Lsn then{kept[0].held().source_position().lsn()};
       describe_volumes(then, *state.mutable_parted(), volume.name);

@@ -33,6 +33,7 @@ struct Stats {
   std::optional<Nanos> bound_width;  // latest - earliest, now. None without a leader.
   std::uint64_t marked = 0;
   std::uint64_t completed = 0;
+  std::uint64_t highest_number = 0;  // Of any cut that it has heard of.
   // How many replies were held for up to 1 us << index. Each counts in its first bucket only.
   std::vector<std::uint64_t> holds;
   Nanos longest_hold{};

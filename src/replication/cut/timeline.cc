@@ -340,6 +340,7 @@ std::vector<std::uint32_t> Timeline::shards() const {
 }
 
 void Timeline::fill(Stats& stats) const {
+  stats.highest_number = highest_number_;
   stats.bound_width = bound_.width(env_.clock.steady());
   stats.marked = marked_;
   stats.completed = completed_;

@@ -29,10 +29,12 @@ std::string host_of(const group::Seat& seat) {
 }
 
 takeover::Group group_of(const config::Config& config, const std::string& site,
-                         const wire::Epoch& epoch, const rejoin::Interim& interim) {
+                         const wire::Epoch& epoch, const rejoin::Interim& interim,
+                         const group::ConfigKeeper& keeper) {
   const auto nodes = config.nodes_of(site);
   takeover::Group group{epoch.number(), {nodes.begin(), nodes.end()}};
   group.journal_bytes = config.journal_size;
+  group.config = keeper.edition().version();
   group.move_after = config.failover.move_after;
   for (const auto& [name, shard] : config.shards) {
     const group::Placement placement(config, epoch, shard);
@@ -158,7 +160,7 @@ SourceSite::SourceSite(env::Env env, const config::Config& config, const config:
                            [this] { return config_.nodes_of(config_.other_site(node_.site)); })),
       pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
       station_(env, *cuts_, pacing_, node.name, node.data_dir,
-               group_of(config, node.site, epoch_, interim_),
+               group_of(config, node.site, epoch_, interim_, keeper),
                [on_news, site = node.site](const wire::Epoch& moved) {
                  on_news(wire::record_entering(moved, site));
                }) {}
@@ -178,9 +180,9 @@ void SourceSite::follow(const wire::SiteRecord& record) {
   const bool has_moved = wire::add_moves_of(epoch_, record.epoch());
   if (interim_.follow(record)) {
     cuts_->retune(cut_options());
-    station_.set_group(group_of(config_, node_.site, epoch_, interim_));
+    station_.set_group(group_of(config_, node_.site, epoch_, interim_, keeper()));
   } else if (has_moved) {
-    station_.set_owners(group_of(config_, node_.site, epoch_, interim_));
+    station_.set_owners(group_of(config_, node_.site, epoch_, interim_, keeper()));
   }
 }
 
@@ -190,7 +192,7 @@ void SourceSite::follow_config() {
   cuts_->retune(cut_options());
   pacing_.set_group(config_.shards.size(), config_.bandwidth_cap.value_or(0));
   if (pacer_) start_pacer();
-  station_.set_group(group_of(config_, node_.site, epoch_, interim_));
+  station_.set_group(group_of(config_, node_.site, epoch_, interim_, keeper()));
 }
 
 void SourceSite::start_pacer() {
@@ -223,6 +225,7 @@ void SourceSite::describe(admin::proto::NodeStatus& status) const {
   if (stats.bound_width) cuts.set_bound_width_ns(stats.bound_width->count());
   cuts.set_marked(stats.marked);
   cuts.set_completed(stats.completed);
+  cuts.set_highest_number(stats.highest_number);
   cuts.mutable_holds()->Assign(stats.holds.begin(), stats.holds.end());
   cuts.set_longest_hold_ns(stats.longest_hold.count());
   cuts.set_long_holds(stats.long_holds);

@@ -1,0 +1,18 @@
+// The earliest config under which a shard's cuts may be shipped. It is the last that gave one of
+// its databases a new shard, of which an earlier config's hello would not tell the standby.
+//
+// Invariant: the new shard raises it before it answers for that database. Whoever takes the place
+// of the old shard's owner reads it once that owner can answer no more.
+#pragma once
+
+#include "group/edition.h"
+
+namespace tidemark::group {
+
+void raise_needed_config(env::Etcd& etcd, const std::string& shard, const proto::Version& version,
+                         Callback<Status> done);
+// Fails if `own` is too early, and if etcd does.
+void check_needed_config(env::Etcd& etcd, const std::string& shard, const proto::Version& own,
+                         Callback<Status> done);
+
+}  // namespace tidemark::group
