@@ -26,13 +26,11 @@ A volume that joins an old shard was safe: a copy refuses a layout that its conf
 
 **Cost.** While that host is away, the new volume is refused, as is the rest of its database.
 
-**What is left.** A stand-in greets by its leader's config. So the owner must take the config and a write, and die, before a leader that missed the reload has read etcd, which it does every second.
-`AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard` shows it, with a leader that is kept from taking the config.
+## A stand-in or an heir that missed it
 
-**Options for that, on paper only.**
+A stand-in greeted by its leader's config, and an heir by its own. The owner had to take the config and a write, and die, before they had it.
 
-- The owner goes alone until the standby has its new hello, as for a change of volumes. The loss of that host in an outage of the link would then stall the whole image.
-- The new shard also waits until the standby has the config, or else every node that could lead. With the link down and any one host away, its database would be refused until either returns.
-- The shard's key names its kin, and a stand-in greets by that. The new shard would have to wait for that write to etcd, and a leader of 0.2.0 would ignore it.
+**Fix.** The new shard first writes its config's version to `needed-config/SHARD` for each of its kin. The leader reads that after the seal, and an heir as it takes over.
+Both wait while their own is earlier. [The options](../decisions/config-of-a-cut.md).
 
-**Tests.** `NewKin.*`.
+**Tests.** `NewKin.*`, `NewKinOfAMovingShard.*` and `LaterConfig.AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard`.

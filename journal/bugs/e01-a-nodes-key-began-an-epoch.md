@@ -22,9 +22,10 @@ With the two checks switched off, the door's test failed, and so did the seven o
 **Cost.** After a promotion the record is about 1 KB larger, in every commit, report and superblock. That was not
 measured. An unsigned epoch that only one node of a larger site knows fences nobody until `promote` is run again.
 
-**Tried for K32.** [A patch](../../experiments/open-bugs/only-signed-epochs.patch) lets no number of witnesses stand for an epoch's signature. The known bug's scenario then passed, and so did one test each of a site that 0.1.0 promoted
-and of a replaced authority. It is not kept, as it removes what `Warrants.TwoNodesPassAnUnsignedEpochOn` demands: a source that has a config would go on answering after a promotion by 0.1.0's command.
-That loses writes with no stolen key, where the bug needs two. It can be taken once upgrades from 0.1.0 end.
+**Two keys (K32).** Two nodes' word still stood for a signature. A first try to end that was undone: a source would go on answering after a promotion by 0.1.0's command,
+which signs nothing. Nodes now [refuse that command](../decisions/formats.md), so witnesses count for nothing, neither for an epoch nor for a rejoin.
+They had two more uses. `promote` finished such an epoch without `--yes`, and no longer does. A plain `reload` signed it, which would have let two keys fence the source at the
+next ordinary reload: it needs `--yes` if the other site answers from an earlier epoch. `Warrants.TwoNodesPassNoUnsignedEpochOnUntilAnOperatorSignsIt` replaces the test that demanded the witnesses.
 
 ## Stand-ins
 

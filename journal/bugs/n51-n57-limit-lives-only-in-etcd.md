@@ -21,5 +21,8 @@ as it would an epoch, stores the cap, answers the pacer from its own copy, and g
 **What I broke.** The tester of this fix flipped a bit of the stored stamp, which then outranked every `limit`. A stored stamp now counts only with its
 signature: `test_a_damaged_stamp_on_disk_outranks_no_order`.
 
-**Tried for N116.** The old command only writes a key and exits 0, so no node can make it fail. [A patch](../../experiments/open-bugs/unsigned-cap-until-a-signed-one.patch) takes an unsigned cap until the first signed one.
+**Tried for N116.** The old command only writes a key and exits 0, so it seemed that no node can make it fail. [A patch](../../experiments/open-bugs/unsigned-cap-until-a-signed-one.patch) takes an unsigned cap until the first signed one.
 The known bug's test then passed. But a node's key set the cap of a running group to 100 B/s, which reopens N57 for every group that has not run the new `limit`. And after one has, the old command is ignored as before. Not kept.
+
+**Fixed N116.** That guess was wrong: the old command reads the key first, and refuses a format that it does not know. Every node now keeps the key in format 2, even with no cap.
+Test: `test_their_commands_fail_and_change_nothing`.

@@ -16,11 +16,12 @@ since its point. `rollback` refuses, until `--without-volume` names it.
 The test is `test_no_command_takes_a_point_without_a_removed_volume_for_whole`.
 
 **A changed `database` key** (N124) hid the removal, as a tester found: only the name at the removal was noted, and matched with today's. Each such change now has its place among the cuts too,
-and a removal counts for today's databases of the volumes that it was with at the point: `test_a_removed_volume_counts_for_its_database_of_then`. That place is the last commit,
-so the points of a backlog that waited then go by the new key.
+and a removal counts for today's databases of the volumes that it was with at the point: `test_a_removed_volume_counts_for_its_database_of_then`. That place was the last commit,
+so the points of a backlog that waited then went by the new key. It is now the source's newest cut: `test_a_point_of_a_backlog_goes_by_the_databases_of_then`.
 
-**Left.** 0.2.0 did not store a removed volume's database, so its name decides, as it does by default. To count it for every database would bar ordinary rollbacks.
-If 0.2.0 removed its whole shard, no copy is left to name it. `test_a_point_is_not_whole_without_a_volume_of_any_name`, a known bug's, shows the first.
+**Removals by 0.2.0.** It did not store a removed volume's database, and at first the name decided. Such a volume now counts for every database, at the points that had it.
+If its whole shard went, no copy is left to name it, but the point's members still have that shard: then every removal without a date counts. Later points are not affected.
+The tests are in `tests/upgrade/test_older_removals.py`.
 
 **Test.** `RemovedVolume.OnlyAPointThatHadItIsRefused`, and `test_a_point_that_has_lost_a_volume_is_withheld`.
 

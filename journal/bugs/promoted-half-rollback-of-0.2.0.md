@@ -15,6 +15,10 @@ Now the owner writes the rollback into its layout as it starts (`node/older_roll
 unless the promoted cut lacked a shard of it, which explains the withholding too. Every copy keeps such an undo. `attach` still asks the other copies, as the owner may have missed
 the snapshot, and refuses while one is silent.
 
-**Left.** 0.2.0 stored nothing else. If it has itself restored the shard since, or deleted the undo of a database that was also detached, nothing can tell.
+**Nor was that.** 0.2.0 stored nothing else. If it had itself restored the shard, or deleted the undo of a database that was also detached, nothing could tell.
+So the proof is turned round: every copy marks each volume that is withheld when it first opens an earlier release's state as a presumed mix. The mark goes wherever `mixed_by` does,
+and a carry-back or a rollback ends it. That made `attach`'s search of the other copies' snapshots needless. Against a node that still runs 0.2.0, it goes by the export's name alone.
 
-**Tests.** The first three of `tests/upgrade/test_rollback_upgrade.py`. What is left: `test_half_a_rollback_is_not_attached_after_an_old_restore`, a known bug's.
+**Cost.** A database that 0.2.1 withheld needs `--even-if-mixed` too, since its state does not say whether 0.2.0 ran before.
+
+**Tests.** `tests/upgrade/test_rollback_upgrade.py`.

@@ -25,7 +25,10 @@ while the group is founded would give one group two ids.
 **Cost.** A start waits up to a second for a silent etcd. A shard's folder that is copied from another node, or from a backup of 0.2.0,
 may need `trust-this-folder`. A copy that lagged across a change of the source's leader sets blocks aside without need.
 
-**What is left.** Folders of earlier releases have no id, and must open. So a shard that was copied in before the upgrade passes, as does
+**Stores with no id.** Those of 0.2.0 were all stamped unasked, so a shard that was copied in before the upgrade passed. Each now goes through `Provenance` by itself, once, and a signed epoch does not
+outweigh an objection: `test_a_trials_shard_from_before_the_upgrade_is_not_taken`. To demand that somebody knows each would stop a copy that has received nothing yet.
+
+**What is left.** Such a shard passes if nobody who answers contradicts it, as does
 a folder of 0.1.0 beside an empty etcd: a site that was restored from a backup looks just the same. The whole folder of a trial under the same
 authority passes if etcd is silent or empty at the start. In each case the other copy keeps the group's data.
 

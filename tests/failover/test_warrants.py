@@ -33,7 +33,7 @@ def test_promote_finishes_no_unsigned_epoch_unasked(lab):
     lab.kill("east-1")  # Until every node denies it, the record stays in etcd.
     forge_an_epoch(lab)
     refused = lab.tidemark("promote", site="west", check=False)
-    assert refused.returncode != 0 and "no two nodes are in it" in refused.stderr
+    assert refused.returncode != 0 and "is said to have begun" in refused.stderr
     lab.connect("east", "db000.log").pwrite(b"mail", 0)
 
 

@@ -43,54 +43,6 @@ TEST(KnownBug, ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied) {
   EXPECT_FALSE(cluster.hosts().reload(desk, {.may_remove = true}));
 }
 
-TEST(KnownBug, AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard) {
-  Cluster cluster(1, {.east_nodes = 4, .shards = 1});
-  Hosts& hosts = cluster.hosts();
-  const auto leader = [&] { return hosts.node("east-1")->status({}).leader(); };
-  const auto serial = [&](const std::string& node) {
-    return hosts.host(node)->keeper().edition().version().serial();
-  };
-  ASSERT_OK(cluster.start(kLight));
-  while (leader() == "east-0" || leader() == "east-1") {
-    const std::string node = leader();
-    cluster.machine(node).kill();
-    cluster.run_for(10s);
-    hosts.start(node);
-    cluster.run_for(10s);
-  }
-  ASSERT_TRUE(first_shard_of(cluster, "east-0").is_mirrored());
-  const std::string stale = leader();
-  cluster.network().partition("east", "west");
-  config::Config file = cluster.config();
-  config::Shard& added = file.shards["new"] = file.shards.at("s0");
-  added.name = "new";
-  added.home["east"] = "east-1";
-  added.volumes.resize(1);
-  added.volumes[0].name = "s0.log2";
-  cluster.edit(file);
-  // The other nodes do not take the config meanwhile.
-  ASSERT_OK(hosts.hand("east-1"));
-  ASSERT_OK(hosts.hand("east-0"));
-  ASSERT_TRUE(cluster.world().run_until([&] { return hosts.host("east-1")->open("s0.log2"); }));
-  Client& client = cluster.traffic().client("east", "s0");
-  const std::uint64_t before = first_shard_of(cluster, "east-0").journaled_bytes();
-  client.write({.length = 512}, true);
-  cluster.run_for(200ms);
-  cluster.machine("east-0").power_cut();
-  cluster.network().heal_all();
-  for (const std::string& node : file.nodes_of("east")) {
-    if (node != stale) cluster.network().partition(node, "west");
-  }
-  const auto has_the_write = [&] {
-    return std::ranges::any_of(hosts.node(stale)->status({}).shards(), [&](const auto& shard) {
-      return shard.name() == "s0" && shard.committed_lsn() > before;
-    });
-  };
-  cluster.world().run_until(has_the_write, 10s);
-  SCOPED_TRACE("the promise");
-  EXPECT_FALSE(has_the_write() && std::max(serial("west-0"), serial("west-1")) < serial("east-1"));
-}
-
 Status start_drill(Cluster& cluster) {
   inspect::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
   TRY(cluster.desk().await<Result<inspect::DrillStatus>>(

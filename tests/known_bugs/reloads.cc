@@ -1,7 +1,6 @@
 // Open bugs where a reload meets something else. test_open_reloads.py says why each fails.
 #include "mirror/shard_key.h"
 #include "simulator/tests/scenario.h"
-#include "wire/images.h"
 #include "wire/pack.h"
 
 namespace tidemark::simulator {
@@ -51,33 +50,6 @@ TEST(KnownBug, AShardGoesAloneWhileOnlyTheStandbyHasEndedLocalCopies) {
   SCOPED_TRACE("the promise");
   EXPECT_FALSE(first_shard_of(cluster, "east-0").holds_writes())
       << first_shard_of(cluster, "east-0").problem();
-}
-
-TEST(KnownBug, APartedDatabaseStillGoesBackAfterItGainsAVolumeOnAnotherHost) {
-  config::Config file = config_of({.east_nodes = 4, .shards = 4, .mirrors = config::Mirrors::kOff});
-  file.shards.at("s1").volumes[1].database = file.shards.at("s2").volumes[1].database = "a";
-  Cluster cluster(1, file);
-  ASSERT_OK(cluster.start(kLight));
-  cluster.run_for(2s);
-  for (const char* node : {"east-3", "east-1"}) {
-    cluster.machine(node).power_cut();
-    cluster.run_for(7s);
-  }
-  ASSERT_THAT(cluster.fresh_status("west").newest.value().shards_left_behind,
-              testing::ElementsAre("s1", "s3"));
-  file.shards.at("s3").volumes.push_back({"s3.extra", 16 * kKiB, "a"});
-  std::ignore = reload(cluster, file);  // It misses the two.
-  ASSERT_FALSE(cluster.hosts().is_behind_the_file("west-0"));
-  cluster.run_for(2s);
-  cut_power(cluster, "east");
-  cluster.run_for(1s);
-  cluster.oracle().expect_handover(true);
-  cluster.console("west").begin_promotion(false, {}, admin::Image::kNewest);
-  ASSERT_OK(cluster.await_command("west"));
-  SCOPED_TRACE("the promise");
-  EXPECT_TRUE(std::ranges::any_of(cluster.oracle().epoch().partings(), [](const auto& parting) {
-    return wire::lists(parting, volume_id("s2.data"));
-  }));
 }
 
 }  // namespace

@@ -9,8 +9,6 @@ SCENARIOS = {
         "N4: a page of checksums is lost if a block below it is damaged too.",
     "ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied":
         "N104: only etcd knows whether a shard that does not serve has stopped cleanly.",
-    "AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard":
-        "N110: a stand-in greets by its leader's config, which may lack a new shard.",
     "NoSecondCopyGoesBackToWhatATrustedFileHeld":
         "N71: after `promote --at`, the second copy goes back to its own disputed past.",
     "APromotionToADisputedPointAwaitsTheSoundCopy":

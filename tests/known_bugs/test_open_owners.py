@@ -13,8 +13,6 @@ SCENARIOS = {
         "K52: a shard has no mirrors until the standby has the change of its volumes.",
     "TheDetachOfAShardThatServesOutlastsAnEmptyEtcd":
         "N92: a stale node that refills etcd undoes the detach of a shard that serves.",
-    "TwoNodesCannotFenceTheSourceWithAnUnsignedEpoch":
-        "K32: an unsigned epoch counts if two nodes claim it.",
 }
 
 

@@ -9,8 +9,6 @@ SCENARIOS = {
         "N140: a standby that restarts after a reload to one source copy refuses an heir.",
     "AShardGoesAloneWhileOnlyTheStandbyHasEndedLocalCopies":
         "N142: amid a reload to one source copy, the standby no longer vouches for an owner.",
-    "APartedDatabaseStillGoesBackAfterItGainsAVolumeOnAnotherHost":
-        "N141: a new volume on a shard that lacks the cut keeps a parted database from going back.",
 }
 
 

@@ -1,6 +1,5 @@
 """Open bugs of what an earlier release left behind."""
 
-import json
 import re
 import struct
 from contextlib import contextmanager
@@ -11,62 +10,20 @@ import pytest
 
 from upgrade import test_released
 from deployment import Deployment
-from drills import next_point
 from expected import may_show, promise
 from harness import wait_until
 from harness.programs import xxh3
 from steps import comes_true
-from upgrade.test_rollback_upgrade import RELEASED, SIZE, leave_half_done, upgrade
 
 
 @contextmanager
 def on_an_earlier_release() -> Iterator[None]:
     """Its own bugs can spoil a set-up, and cannot be mended."""
-    assert RELEASED.exists() and test_released.RELEASED.exists(), "`make released` builds them"
+    assert test_released.RELEASED.exists(), "`make released` builds it"
     try:
         yield
     except (AssertionError, nbd.Error) as failure:
         pytest.skip(f"an earlier release failed the set-up: {failure}")
-
-
-@may_show("N105: half a rollback is attached, if 0.2.0 promoted it and then restored its shard.")
-def test_half_a_rollback_is_not_attached_after_an_old_restore(group: Deployment) -> None:
-    with on_an_earlier_release():
-        leave_half_done(group)
-        group.wait_until_replicated()
-        group.kill("east")
-        group.tidemark("promote", site="west", yes=True)
-        wait_until(lambda: group.status("west")["serving"], "the west to serve")
-        test_released.lose_disk(group, "west-0")
-        group.start_node("west-0")
-        test_released.await_loss(group, "west")
-        wait_until(lambda: group.tidemark("restore", site="west", yes=True), "a restore", 30)
-    upgrade(group)
-    group.confirm("west")
-    wait_until(lambda: group.status("west")["serving"], "the west to serve")
-    with promise():
-        assert not comes_true(lambda: group.tidemark(
-            "attach", "db000", site="west", yes=True, check=False).returncode == 0, 5)
-
-
-@may_show("N63: a point passes for whole, if 0.2.0 removed a volume that had another name.")
-def test_a_point_is_not_whole_without_a_volume_of_any_name(group: Deployment) -> None:
-    with on_an_earlier_release():
-        group.program = group.command_program = RELEASED
-        group.init(log_size=SIZE, data_size=SIZE)
-        group.add_setting("history", 'window = "5min"\ninterval = "1s"')
-        index = 'volumes = [{ name = "index", database = "db000", size = "1MiB" }]'
-        tables = re.findall(r"shards\.[\w-]+", (group.dir / "operator/cluster.toml").read_text())
-        group.add_setting(tables[0], index)
-        group.start()
-        point = next_point(group)
-        group.config.write_text(group.config.read_text().replace(index, ""))
-        group.tidemark("reload", site="east", yes=True)
-    upgrade(group)
-    drill = wait_until(lambda: group.tidemark("drill", "start", site="west", at=point, json=True),
-                       "a drill")
-    with promise():
-        assert json.loads(drill.stdout).get("removed_volumes") == ["index"]
 
 
 def without_the_verdict(superblock: bytes) -> bytes:

@@ -80,7 +80,9 @@ def test_no_command_takes_a_point_without_a_removed_volume_for_whole(
             group.tidemark("rollback", "db000", site="east", to="then", yes=True, check=False)):
         assert refused.returncode == 1 and "then had volume db000.index" in refused.stderr
     promoted = group.tidemark("promote", site="west", at=point, yes=True, json=True)
-    assert json.loads(promoted.stdout)["withheld_volumes"] == ["db000.data", "db000.log"]
+    databases = ["db000", "db001", "db002"] if remover == RELEASED else ["db000"]
+    assert json.loads(promoted.stdout)["withheld_volumes"] == [
+        f"{database}.{kind}" for database in databases for kind in ("data", "log")]
 
 
 def test_no_second_drill_starts_after_the_other_copy_restarts(lab: Lab) -> None:
@@ -138,6 +140,29 @@ def test_a_removed_volume_counts_for_its_database_of_then(lab: Lab) -> None:
     lab.wait_until_replicated()
     assert "not whole" not in lab.tidemark("drill", "start", site="west", at=apart).stderr
     promoted = json.loads(lab.promote(at=together, json=True).stdout)
+    assert promoted["withheld_volumes"] == ["db000.data"]
+
+
+def test_a_point_of_a_backlog_goes_by_the_databases_of_then(lab: Lab) -> None:
+    small_lab(lab, hosts=2, set=["history.window=4min", "history.interval=500ms"])
+    next_point(lab)
+    lab.link("down")
+
+    def newest_cut() -> int:
+        nodes = json.loads(lab.tidemark("status", site="east", json=True, details=True).stdout)
+        return max(int(node["cuts"]["highest_number"]) for node in nodes["nodes"].values())
+    cut_off = newest_cut()
+    wait_until(lambda: newest_cut() > cut_off + 50, "a backlog of cuts")
+    before_the_reload = newest_cut()
+    edit(lab, '"db000.log"', '"db000.log"\ndatabase = "retired"')
+    lab.tidemark("reload", site="east", yes=True)
+    lab.link("up")
+    lab.wait_until_replicated()
+    edit(lab, r'\[\[shards\.\w+\.volumes\]\]\nname = "db000.log"\n(\w.*\n)*', "")
+    lab.tidemark("reload", site="east", yes=True)
+    listed = json.loads(lab.tidemark("drill", "status", site="west", json=True).stdout)["points"]
+    cuts = [point["cut"] for point in listed if cut_off < point["cut"] <= before_the_reload]
+    promoted = json.loads(lab.promote(at=cuts[0], json=True).stdout)
     assert promoted["withheld_volumes"] == ["db000.data"]
 
 

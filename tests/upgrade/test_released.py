@@ -55,7 +55,9 @@ def assert_holds(group, site, round_):
             if group.connect(site, volume).pread(SIZE, 0) != content(volume, round_)] == []
 
 
-def test_nodes_upgrade_one_at_a_time_under_load(old):
+@pytest.mark.parametrize("release", ["0.1.0", "0.2.1"])
+def test_nodes_upgrade_one_at_a_time_under_load(old, release):
+    old.program = old.command_program = BIN.parent / f"release-{release}/bin/tidemark"
     old.init()
     old.start()
     wait_until(lambda: old.status("east")["serving"], "the east to serve")

@@ -7,6 +7,7 @@ import subprocess
 
 from deployment import Deployment
 from harness import BIN, wait_until
+from upgrade.test_released import await_loss, lose_disk
 
 RELEASED = BIN.parent / "release-0.2.0" / "bin" / "tidemark"
 NODES = [f"{site}-{index}" for site in ("west", "east") for index in range(3)]
@@ -109,3 +110,22 @@ def test_it_keeps_its_snapshots_and_can_be_finished_and_undone(group: Deployment
     assert group.connect("east", VOLUME).pread(SIZE, 0) == GOOD
     group.tidemark("rollback", "db000", site="east", to=undo, yes=True)
     assert group.connect("east", VOLUME).pread(SIZE, 0) == DAMAGED
+
+
+def test_it_is_not_attached_though_that_release_has_restored_its_shard(group: Deployment) -> None:
+    leave_half_done(group)
+    group.wait_until_replicated()
+    group.kill("east")
+    group.tidemark("promote", site="west", yes=True)
+    wait_until(lambda: group.status("west")["serving"], "the west to serve")
+    wait_until(lambda: group.status("west")["second_copy_lag_seconds"] is not None, "second copies")
+    lose_disk(group, "west-0")
+    group.start_node("west-0")
+    await_loss(group, "west")
+    wait_until(lambda: group.tidemark("restore", site="west", yes=True), "a restore", 30)
+    upgrade(group)
+    group.confirm("west")
+    wait_until(lambda: group.status("west")["serving"], "the west to serve")
+    refused = group.tidemark("attach", "db000", site="west", yes=True, check=False)
+    assert refused.returncode == 1 and "--even-if-mixed" in refused.stderr
+    group.tidemark("attach", "db000", site="west", yes=True, even_if_mixed=True)

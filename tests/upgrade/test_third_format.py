@@ -1,4 +1,4 @@
-"""What release 0.2.0 stored, and this build takes over."""
+"""What releases 0.2.0 and 0.2.1 stored, and this build takes over."""
 
 import os
 import tomllib
@@ -11,16 +11,15 @@ from deployment import Deployment
 from drills import connect, next_point, start_drill
 from harness import BIN, wait_until
 
-RELEASED = BIN.parent / "release-0.2.0" / "bin" / "tidemark"
 NODES = [f"{site}-{index}" for site in ("west", "east") for index in range(3)]
 VOLUME = "db000.log"
 LENGTH = 400_000
 
 
-@pytest.fixture
-def old(group: Deployment) -> Deployment:
-    assert RELEASED.exists(), "`make released` builds it, from the repository's history"
-    group.program = group.command_program = RELEASED
+@pytest.fixture(params=["0.2.0", "0.2.1"])
+def old(group: Deployment, request: pytest.FixtureRequest) -> Deployment:
+    group.program = group.command_program = BIN.parent / f"release-{request.param}/bin/tidemark"
+    assert group.program.exists(), "`make released` builds it, from the repository's history"
     return group
 
 
@@ -31,12 +30,22 @@ def kill(group: Deployment, *nodes: str) -> None:
         group.processes[node].wait()
 
 
-def crash_and_upgrade(group: Deployment) -> None:
+def upgrade_part_way(group: Deployment) -> None:
+    """One node of each site is killed as soon as it has begun to upgrade its stores."""
+    for node in "west-0", "east-0":
+        group.start_node(node)
+        superblocks = list(group.scratch.glob(f"data/{node}/shards/*/superblock"))
+        wait_until(lambda: any(path.read_bytes()[16] == 4 for path in superblocks), "format 4")
+        kill(group, node)
+
+
+def crash_and_upgrade(group: Deployment, source: str = "east") -> None:
     kill(group, *NODES)
     group.program = group.command_program = BIN / "tidemark"
+    upgrade_part_way(group)
     for node in NODES:
         group.start_node(node)
-    wait_until(lambda: group.status("east")["serving"], "the east to serve", 120)
+    wait_until(lambda: group.status(source)["serving"], "the source to serve", 120)
 
 
 def write(group: Deployment) -> bytes:
@@ -107,6 +116,34 @@ def test_a_moved_shard_opens_whole_and_moves_home(old: Deployment) -> None:
     assert old.connect("west", VOLUME).pread(LENGTH, 0) == written
 
 
+def test_a_rejoin_that_was_under_way_ends_and_fails_back(old: Deployment) -> None:
+    old.init()
+    old.start()
+    write(old)
+    old.wait_until_replicated()
+    kill(old, *NODES[:3])
+    unshipped = write(old)
+    kill(old, *NODES[3:])
+    for node in NODES[:3]:
+        old.start_node(node)
+    wait_until(lambda: old.status("west")["promotable"], "the image")
+    old.tidemark("promote", site="west", yes=True)
+    old.connect("west", VOLUME).pwrite(promoted := os.urandom(LENGTH), 0)
+    for node in NODES[3:]:
+        old.start_node(node)
+    wait_until(lambda: old.status("east")["state"] == "fenced", "the east to be fenced")
+    wait_until(lambda: old.tidemark("rejoin", site="east", yes=True, no_wait=True), "a rejoin", 30)
+
+    crash_and_upgrade(old, "west")
+    old.wait_until_replicated("east")
+    wait_until(lambda: any(path.read_bytes().startswith(unshipped) for path in
+                           old.scratch.rglob(f"salvage/*/{VOLUME}.changes")), "the old writes")
+    old.kill("west")
+    old.tidemark("promote", site="east", yes=True)
+    assert old.connect("east", VOLUME).pread(LENGTH, 0) == promoted
+
+
+@pytest.mark.parametrize("old", ["0.2.0"], indirect=True)
 def test_a_store_that_its_superblock_stopped_opens_whole(old: Deployment) -> None:
     names = [f"{index:064}" for index in range(1420)]  # They fit, until some are written.
     old.init()

@@ -96,9 +96,9 @@ def test_stored_source_serves_and_sends_its_backlog(group, archive):
     assert_holds(group, "west", UNSENT)
 
 
-def superblock_of_version_4(content):
+def superblock_of_version_5(content):
     for slot in (0, 256 << 10):
-        struct.pack_into("<I", content, slot + 16, 4)
+        struct.pack_into("<I", content, slot + 16, 5)
         body_bytes, = struct.unpack_from("<I", content, slot + 20)
         covered = bytes(content[slot + 8:slot + 32 + body_bytes])
         struct.pack_into("<Q", content, slot, xxh3(covered))
@@ -109,8 +109,8 @@ def change_log_of_version_3(content):
 
 
 @pytest.mark.parametrize("site, name, rewrite, complaint", [
-    ("east", "superblock", superblock_of_version_4, "format version 4"),
-    ("west", "superblock", superblock_of_version_4, "format version 4"),
+    ("east", "superblock", superblock_of_version_5, "format version 5"),
+    ("west", "superblock", superblock_of_version_5, "format version 5"),
     ("east", "backlog/epoch-1/changes", change_log_of_version_3, "change log of version 3"),
 ])
 def test_unknown_disk_format_is_refused_by_name_and_kept(group, site, name, rewrite, complaint):

@@ -45,7 +45,7 @@ struct PromotionOptions {
   // A shard that cannot go back after all keeps its volumes as they are, withheld. An earlier run
   // that was to go back, and that no node has begun, is overruled.
   bool without_history = false;
-  // Finish an epoch that no operator has signed, though no two nodes are in it.
+  // Finish an epoch that no operator has signed.
   bool takes_one_nodes_word = false;
 };
 

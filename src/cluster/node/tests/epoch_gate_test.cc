@@ -158,12 +158,18 @@ TEST_F(Warrants, OneNodePassesASignedEpochOn) {
   EXPECT_EQ(epoch_of("east-0"), 2);
 }
 
-TEST_F(Warrants, TwoNodesPassAnUnsignedEpochOn) {
+TEST_F(Warrants, TwoNodesPassNoUnsignedEpochOnUntilAnOperatorSignsIt) {
   group.stop_writes();
   group.world.network().partition("east", "west");
   group.world.run_for(1s);
   order_unsigned({"west-0", "west-1"});
   group.world.network().heal_all();
+  group.world.run_for(10s);
+  EXPECT_EQ(epoch_of("east-0"), 1);
+  EXPECT_THAT(causes_of(group.look("east")), HasSubstr("does not enter epoch 2"));
+  EXPECT_FALSE(group.reload());
+  EXPECT_EQ(epoch_of("east-0"), 1);
+  ASSERT_OK(group.reload({.may_remove = true}));
   group.world.run_for(5s);
   EXPECT_EQ(epoch_of("east-0"), 2);
   EXPECT_EQ(epoch_of("east-1"), 2);
