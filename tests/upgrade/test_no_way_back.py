@@ -7,7 +7,7 @@ import pytest
 
 from deployment import Deployment
 from harness import BIN, run, wait_until
-from steps import MAIL, MIB, comes_true
+from steps import MAIL, MIB
 from upgrade.test_rollback_upgrade import NODES, upgrade
 
 RELEASES = ["0.1.0", "format-2", "0.2.0", "0.2.1"]
@@ -82,19 +82,26 @@ def test_their_commands_fail_and_change_nothing(group: Deployment) -> None:
 def test_a_trials_shard_from_before_the_upgrade_is_not_taken(group: Deployment) -> None:
     """The trial has the same authority and names, and more cuts."""
     start_on(group, "0.2.0")
+    group.kill("east")
     cuts = group.status("west")["committed_cut"]
-    wait_until(lambda: group.status("west")["committed_cut"] > cuts + 300, "the trial to run")
-    group.kill("")
-    trial = (group.scratch / "data").rename(group.scratch / "trial")
+    group.kill("west")
+    data = group.scratch / "data"
+    own = data.rename(group.scratch / "own")
     group.start()
-    group.connect("east", "db000.log").pwrite(MAIL, 0)
+    wait_until(lambda: group.status("west")["committed_cut"] > cuts + 20, "the trial to run")
     group.wait_until_replicated()
-    stop(group)
-    shard = group.scratch / "data/west-0/shards/shard-0"
-    shutil.rmtree(shard)
-    (trial / "west-0/shards/shard-0").rename(shard)
-    stored = (shard / "superblock").read_bytes()
-    upgrade(group)
-    assert comes_true(lambda: "shard-0 has no sound stamp"
-                      in (group.scratch / "west-0.log").read_text(), 20)
-    assert (shard / "superblock").read_bytes() == stored
+    group.kill("")
+    shard = "west-0/shards/shard-0"
+    shutil.rmtree(own / shard)
+    (data / shard).rename(own / shard)
+    shutil.rmtree(data)
+    own.rename(data)
+
+    stored = (data / shard / "superblock").read_bytes()
+    group.program = BIN / "tidemark"
+    for node in NODES[:3]:
+        group.start_etcd(node)
+        group.start_node(node)
+    wait_until(lambda: "as committed, which" in (group.scratch / "west-0.log").read_text(),
+               "the node to object")
+    assert (data / shard / "superblock").read_bytes() == stored

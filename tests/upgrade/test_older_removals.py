@@ -29,10 +29,10 @@ def test_only_a_point_from_before_lacks_the_volume(group: Deployment, tables: st
     upgrade(group)
     wait_until(lambda: group.status("east")["serving"], "the east to serve")
     group.wait_until_replicated()
-    group.tidemark("rollback", "db000", site="east", to=next_point(group), yes=True)
+    group.tidemark("rollback", "db000", site="east", at=next_point(group), yes=True)
 
-    refused = group.tidemark("rollback", "db000", site="east", to=before, yes=True, check=False)
+    refused = group.tidemark("rollback", "db000", site="east", at=before, yes=True, check=False)
     assert refused.returncode == 1 and "--without-volume index" in refused.stderr
     drill = group.tidemark("drill", "start", site="west", at=before, json=True)
-    assert set(json.loads(drill.stdout)["removed_volumes"]) == {"index"}
-    group.tidemark("rollback", "db000", site="east", to=before, without_volume="index", yes=True)
+    assert json.loads(drill.stdout)["removed_volumes"] == ["index"]
+    group.tidemark("rollback", "db000", site="east", at=before, without_volume="index", yes=True)

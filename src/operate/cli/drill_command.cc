@@ -80,11 +80,12 @@ DrillStatus inspect(Session& session, SiteDrill& drill) {
 
 void print_exports(const Session& session, const DrillStatus& drill) {
   const config::Config& config = session.config();
-  report()["removed_volumes"] = Json::array();
+  std::set<std::string> removed;
   for (const auto& gone : inspect::removed_since(config, session.edition(), drill.point)) {
     fmt::print(stderr, "The drill is not whole: {}.\n", inspect::describe_removal(gone));
-    report()["removed_volumes"].push_back(gone.first);
+    removed.insert(gone.first);
   }
+  report()["removed_volumes"] = removed;
   report()["point"] = json_of(drill.point);
   Json& all = report()["exports"] = Json::array();
   for (const auto& [shard, node] : drill.node_of) {
