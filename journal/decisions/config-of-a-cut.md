@@ -10,6 +10,7 @@ Only the chosen options were built.
 |---|---|---|
 | What did a cut have? | Every cut, point and parting stores the config's version | Hosts take a config at different times, so a cut has no single one. Earlier configs would have to be kept too. |
 | | **The config stores, for each volume, the cuts between which it was in which database** | Chosen. It was there already, with the last commit at both ends. A stay now ends at the source's newest cut. It still begins at the last commit, as a source that restarts may give uncommitted numbers again. The standby's leader marks a parting's later volumes by it. |
+| | Keep a parting whatever its database gains | A volume that may have had content then, on a shard that does not keep the cut, makes it an image that no disk has. The leader drops such a parting. |
 | | Leave later volumes out of a parting | A restore would take them from another cut. |
 | Who may ship for an owner? | The owner writes its version into `mirrors/SHARD` | Every reload would rewrite every key, amid the changes of state that those keys decide. |
 | | The owner goes alone until the standby has its new hello | Its loss in an outage of the link would stall the whole image. |

@@ -29,8 +29,8 @@ def old(group):
     return group
 
 
-def upgrade(group, *nodes):
-    group.program = group.command_program = BIN / "tidemark"
+def upgrade(group, *nodes, to=BIN / "tidemark"):
+    group.program = group.command_program = to
     for node in nodes:
         group.processes[node].kill()
         group.processes[node].wait()
@@ -467,22 +467,20 @@ def test_a_shard_that_was_added_after_its_promotion_passes_for_no_lost_disk(old)
     for node in NODES[3:]:
         old.processes[node].kill()
     old.tidemark("promote", site="west", yes=True)
-    upgrade(old, *NODES[:3])
+    # Its reload signs no epoch.
+    upgrade(old, *NODES[:3], to=BIN.parent / "release-0.2.0/bin/tidemark")
     old.confirm("west")
     assert_holds(old, "west", 1)
-    old.command_program = BIN.parent / "release-0.2.0/bin/tidemark"  # Its reload signs no epoch.
     wait_until(lambda: reload_with(
         old, '[[shards.shard-0.volumes]]\nname = "more"\nsize = "4MiB"\n'
         '[shards.later]\nhome = { east = "east-0", west = "west-0" }\n'
         'volumes = [{ name = "box", size = "4MiB" }]\n', site="west"), "a reload", 30)
-    for node in NODES[1:3]:  # It takes two to confirm an epoch of 0.1.0.
-        old.processes[node].kill()
-        old.processes[node].wait()
-    upgrade(old, "east-0")
+    upgrade(old, *NODES[:3], "east-0")
     wait_until(lambda: "leading site east" in (old.scratch / "east-0.log").read_text().rpartition(
         "runs on the group's config")[2] and "does not enter epoch 2" in str(old.status("east")),
         "east-0 to lead in the old epoch")
-    upgrade(old, *NODES[1:3], *NODES[4:])
+    upgrade(old, *NODES[4:])
+    wait_until(lambda: old.tidemark("reload", site="west", yes=True), "a signature", 30)
     wait_until(lambda: old.status("east")["state"] == "fenced", "the east to be fenced")
     wait_until(lambda: old.tidemark("salvage", site="east", out=old.scratch / "salvage"),
                "the salvage", 30)

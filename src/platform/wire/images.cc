@@ -73,19 +73,20 @@ void add(Partings& partings, const Parting& more) {
   std::ranges::sort(partings, {}, number_of);
 }
 
-std::uint64_t last_commit_of(const SiteRecord& record, ShardId shard) {
-  const std::uint64_t id = std::to_underlying(shard);
-  if (has(record.members().shards(), id) || is_left_behind(record, shard)) {
-    return last_cut_of(record, shard);
-  }
-  const auto found = record.members().detached_after().find(id);
-  return found == record.members().detached_after().end() ? 0 : found->second;
+// Only a shard that had a part in it keeps that cut.
+bool is_kept_on(ShardId shard, const Parting& parting, const std::vector<Database>& databases) {
+  return std::ranges::any_of(databases, [&](const Database& database) {
+    return std::ranges::any_of(database.shard_of, [&](const auto& place) {
+      return place.second == shard && lists(parting, place.first) &&
+             !is_later(parting, place.first);
+    });
+  });
 }
 
-// None if the database has gained a volume that may have had content then, on a shard that the cut
-// lacks. No cut has all of it in that case.
+// None if the database has gained a volume that may have had content then, on a shard which does
+// not keep that cut. No cut has all of it in that case.
 std::optional<Parting> part_at(const CutName& cut, const Database& database,
-                               const SiteRecord& before) {
+                               const std::vector<Database>& databases, const SiteRecord& before) {
   const Parting* known = parting_of(before, database);
   Parting parting;
   *parting.mutable_cut() = cut;
@@ -97,7 +98,7 @@ std::optional<Parting> part_at(const CutName& cut, const Database& database,
         rule_holds("a-later-volume-was-blank")) {
       parting.add_later(std::to_underlying(volume));
     } else if (known != nullptr && !lists(*known, volume) &&
-               last_commit_of(before, database.shard_of.at(volume)) < cut.number()) {
+               !is_kept_on(database.shard_of.at(volume), *known, databases)) {
       return std::nullopt;
     }
   }
@@ -113,7 +114,7 @@ Partings partings_of(const SiteRecord& before, const std::vector<Database>& data
     if (known == nullptr && !covers(before, database)) continue;
     const CutName& cut = known != nullptr ? known->cut() : before.committed();
     if (cut.number() == 0) continue;
-    if (const auto parting = part_at(cut, database, before)) add(partings, *parting);
+    if (const auto parting = part_at(cut, database, databases, before)) add(partings, *parting);
   }
   return partings;
 }
@@ -145,7 +146,10 @@ std::uint64_t last_cut_of(const SiteRecord& record, ShardId shard) {
 
 std::uint64_t last_commit_with(const SiteRecord& record, std::string_view shard) {
   const ShardId id = shard_id(shard);
-  return is_member(record, shard) ? last_cut_of(record, id) : last_commit_of(record, id);
+  if (is_member(record, shard) || is_left_behind(record, id)) return last_cut_of(record, id);
+  const auto& detached = record.members().detached_after();
+  const auto found = detached.find(std::to_underlying(id));
+  return found == detached.end() ? 0 : found->second;
 }
 
 SiteRecord as_whole(SiteRecord record) {

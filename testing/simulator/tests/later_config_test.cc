@@ -109,6 +109,12 @@ TEST_F(PartedDatabase, StillGoesBackAfterItGainsAVolumeOnAHostThatIsAway) {
   expect_it_to_go_back_with("s3.extra");
 }
 
+TEST_F(PartedDatabase, StillGoesBackAfterItGainsAVolumeOnAHostThatHadNoPartInIt) {
+  file.shards.at("s0").volumes.push_back({"s0.extra", 16 * kKiB, "a"});
+  reload();
+  expect_it_to_go_back_with("s0.extra");
+}
+
 TEST_F(PartedDatabase, StillGoesBackAfterThatHostHasReturnedAndWrittenIt) {
   file.shards.at("s3").volumes.push_back({"s3.extra", 16 * kKiB, "a"});
   reload();
