@@ -152,6 +152,7 @@ Status SiteSnapshots::pin_the_past() {
   }
   about_.mutable_point()->set_unix_ms(point->unix_ms());
   *about_.mutable_point()->mutable_removed() = point->removed();
+  *about_.mutable_point()->mutable_former_shards() = point->former_shards();
   history::proto::Pin order;
   *order.mutable_back_to() = point->cut();
   pin(lines, order, point->cut());
