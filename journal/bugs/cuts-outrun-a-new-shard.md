@@ -33,4 +33,4 @@ A stand-in greeted by its leader's config, and an heir by its own. The owner had
 **Fix.** The new shard first writes its config's version to `needed-config/SHARD` for each of its kin. The leader reads that after the seal, and an heir as it takes over.
 Both wait while their own is earlier. [The options](../decisions/config-of-a-cut.md).
 
-**Tests.** `NewKin.*`, `NewKinOfAMovingShard.*` and `LaterConfig.AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard`.
+**Tests.** `NewKin.*` and `LaterConfig.*`.

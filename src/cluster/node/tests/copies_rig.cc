@@ -3,6 +3,7 @@
 #include "admin/move.h"
 #include "env/whole_file.h"
 #include "restore/restoration.h"
+#include "wire/warrant.h"
 
 namespace tidemark::node {
 
@@ -91,6 +92,7 @@ Status CopiesRig::rejoin(const std::string& site) {
   TRY(group.await(site, [](const auto& status) { return status.role == wire::Role::kDeposed; }));
   admin::proto::Request order;
   order.set_rejoin(group.look(site).epoch.number());
+  order.set_rejoin_warrant(*wire::sign_rejoin(group.desk().env().network, order.rejoin(), site));
   TRY(group.desk().order(site, order));
   run_for(10s);
   return {};

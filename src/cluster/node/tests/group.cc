@@ -9,6 +9,7 @@
 #include "base/check.h"
 #include "simulator/cluster.h"
 #include "status/orders.h"
+#include "wire/warrant.h"
 
 namespace tidemark::node {
 namespace {
@@ -157,6 +158,7 @@ Status Group::rejoin_east() {
   TRY(await("east", [](const auto& status) { return status.role == wire::Role::kDeposed; }));
   admin::proto::Request order;
   order.set_rejoin(look("east").epoch.number());
+  order.set_rejoin_warrant(*wire::sign_rejoin(desk().env().network, order.rejoin(), "east"));
   TRY(desk().order("east", order));
   return await_commit("east");
 }

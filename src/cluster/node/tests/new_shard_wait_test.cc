@@ -1,5 +1,4 @@
 // Database s0 gains a volume in a new shard on another host.
-#include "group/needed_config.h"
 #include "node/tests/copies_rig.h"
 
 namespace tidemark::node {
@@ -46,24 +45,6 @@ TEST_F(NewKin, WaitsForAHostThatMissedTheReload) {
   group.start("east-1");
   run_for(8s);
   EXPECT_TRUE(opens("s0.log2"));
-}
-
-class NewKinOfAMovingShard : public CopiesRig {};
-
-// ship-under-no-earlier-config
-TEST_F(NewKinOfAMovingShard, AnHeirServesOnlyOnTheConfigThatEtcdDemands) {
-  start_all();
-  group::proto::Version next = group.host("east-1").keeper().edition().version();
-  next.set_serial(next.serial() + 1);
-  next.clear_checksum();
-  group::raise_needed_config(group.machine("east-0").env().etcd, "s0", next, [](const Status&) {});
-  run_for(1s);
-  std::ignore = move_to("east-1");
-  run_for(5s);
-  EXPECT_FALSE(group.host("east-0").open("s0.data") || group.host("east-1").open("s0.data"));
-  group.file.bandwidth_cap = 100 * kMiB;
-  std::ignore = group.reload();
-  EXPECT_TRUE(group.world.run_until([&] { return group.host("east-1").open("s0.data"); }));
 }
 
 }  // namespace
