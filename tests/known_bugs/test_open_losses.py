@@ -7,8 +7,6 @@ from expected import check_scenario, shows
 SCENARIOS = {
     "ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied":
         "N104: only etcd knows whether a shard that does not serve has stopped cleanly.",
-    "AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard":
-        "N110: a stand-in greets by its leader's config, which may lack a new shard.",
     "NoSecondDrillStartsOnACopyThatNeverMetTheFirst":
         "N82: a copy that was away knows of no drill until it has met the other.",
     "AKilledPromotionDoesNotStopTheHistory":
