@@ -132,7 +132,7 @@ Result<Layer> Layer::open(env::Disk& disk, const std::string& path) {
   if (layer.length() < kFirstEntry || layer.length() > *size) {
     return fail("{} is damaged: it has no seal, or was cut short", path);
   }
-  layer.written_ = layer.length();
+  layer.sealed_ = layer.written_ = layer.length();
   return layer;
 }
 
@@ -181,20 +181,20 @@ Status Layer::write_out() {
   return {};
 }
 
+// An entry that no durable seal covers would pass for a torn one, were it damaged.
 Status Layer::sync() {
   TRY(flush());
-  if (written_ == length()) return {};
-  TRY(file_->sync());
-  free_slot_ = 1 - free_slot_;  // The seal that was written last is now durable too.
-  seal_.set_length(written_);
-  return write_seal();
+  return written_ == sealed_ ? Status{} : seal({});
 }
 
 Status Layer::seal(Lsn covered) {
-  TRY(sync());
+  TRY(flush());
+  if (written_ != length()) TRY(file_->sync());
+  seal_.set_length(written_);
   seal_.set_covered_lsn(std::max(seal_.covered_lsn(), std::to_underlying(covered)));
   TRY(write_seal());
   TRY(file_->sync());
+  sealed_ = written_;
   free_slot_ = 1 - free_slot_;
   return write_seal();
 }
@@ -211,7 +211,7 @@ Status Layer::drop_unsynced() {
 Status Layer::cut_back(std::uint64_t at) {
   if (at >= length()) return {};
   TRY(file_->sync());
-  seal_.set_length(written_ = at);
+  seal_.set_length(sealed_ = written_ = at);
   for (int slots = 0; slots < 2; ++slots) {
     TRY(write_seal());
     TRY(file_->sync());

@@ -37,8 +37,8 @@ class Layer {
   Status read_tail();                               // The part of that which only reads.
   Status add(const Extent& extent, ByteView data);  // As a PieceVisitor.
   Status write_out();                               // All that was added can be read.
-  Status sync();                                    // All that was added is durable.
-  Status seal(Lsn covered);                         // The same, and so is the seal.
+  Status sync();                                    // All that was added is durable, and sealed.
+  Status seal(Lsn covered);                         // The same, and it covers that position.
   Status drop_unsynced();  // After one of those has failed, it can go on once this succeeds.
   // Durably frees the entries from `at` on. After a crash, some more may be left.
   Status cut_back(std::uint64_t at);
@@ -73,6 +73,7 @@ class Layer {
   history::proto::LayerSeal seal_;
   std::uint64_t free_slot_ = 0;  // The other one holds the newest seal known to be durable.
   std::uint64_t written_ = 0;
+  std::uint64_t sealed_ = 0;  // The length in that seal.
   history::proto::LayerEntry pending_;
   Bytes pending_data_;
 };
