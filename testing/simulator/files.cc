@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "history/lost_past.h"
 #include "notes/etcd_note.h"
 
 namespace tidemark::simulator {
@@ -52,7 +53,8 @@ Status Files::reload(admin::Desk& desk, const config::Document& file,
     if (!etcds_[site]) etcds_[site] = world_.etcd(site).client(kOperator);
     return *etcds_[site];
   };
-  return admin::reload(desk, file, etcd_of, notes::read_lagging_files, options);
+  return admin::reload(desk, file, etcd_of, notes::read_lagging_files,
+                       history::past_lost_with_copies, options);
 }
 
 Status Files::hand(const std::string& node, node::Host* host, const config::Document& file,

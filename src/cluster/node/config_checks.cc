@@ -246,16 +246,19 @@ Status check_harmless(const config::Config& running, const config::Config& next,
 
 void add_copies_given_up(const config::Config& running, const config::Config& next,
                          const wire::SiteRecord& record, group::proto::Changes& changes) {
-  const std::string& standby = running.other_site(record.epoch().source_site());
-  for (const auto& [name, shard] : running.shards) {
-    if (!next.shards.contains(name)) continue;
-    for (const std::string& node : running.copies_of(shard, standby)) {
-      if (next.has_copy_on(name, running.nodes.at(node))) continue;
-      changes.add_removals(fmt::format("give up the copy of {} on {}", name, node));
-      if (!next.nodes.contains(node)) continue;
-      group::proto::Changes::Copy& moved = *changes.add_moved_copies();
-      moved.set_shard(name);
-      moved.set_node(node);
+  for (const auto& [site, unused] : running.sites) {
+    const bool is_standby = site != record.epoch().source_site();
+    if (!is_standby && record.epoch().number() <= 1) continue;  // It has no snapshot or point.
+    for (const auto& [name, shard] : running.shards) {
+      if (!next.shards.contains(name)) continue;
+      for (const std::string& node : running.copies_of(shard, site)) {
+        if (next.has_copy_on(name, running.nodes.at(node))) continue;
+        if (is_standby)
+          changes.add_removals(fmt::format("give up the copy of {} on {}", name, node));
+        group::proto::Changes::Copy& moved = *changes.add_moved_copies();
+        moved.set_shard(name);
+        moved.set_node(node);
+      }
     }
   }
 }

@@ -50,11 +50,12 @@ std::set<std::string> starting_shards(const status::Answers& answers, bool only_
 class Reload {
  public:
   Reload(Desk& desk, const config::Document& file, ReadLaggingFiles read_lagging_files,
-         ReloadOptions options)
+         FindLostPast find_lost_past, ReloadOptions options)
       : desk_(desk),
         file_(file),
         config_(desk.config()),
         read_lagging_files_(read_lagging_files),
+        find_lost_past_(find_lost_past),
         options_(options),
         lines_(desk.env()) {}
 
@@ -66,6 +67,7 @@ class Reload {
     TRY(unchanged(check_adopters()));
     TRY(unchanged(group::check_fits_etcd(next_edition())));
     TRY(unchanged(check_idle_shards_files(etcd)));
+    note_lost_past();
     describe();
     if (options_.is_dry_run) return {};
     if (!removals_.empty() && !options_.may_remove) {
@@ -256,18 +258,19 @@ class Reload {
         removals_.insert("take the shards that this config lacks out of the cuts");
       }
     }
-    note_snapshots();
     return check_copies();
   }
 
-  void note_snapshots() {
-    std::set<std::string> moved;
-    for (const auto& [node, reply] : rehearsed_) {
-      for (const auto& copy : reply.changes().moved_copies()) moved.insert(copy.shard());
-    }
+  void note_lost_past() {
     for (const auto& [site, answers] : before_) {
-      removals_.merge(snapshots_ended_by(config_, site, answers, removed_.volumes, moved));
+      removals_.merge(snapshots_ended_by(config_, site, answers, removed_.volumes));
     }
+    ShardsAndNodes given_up;
+    for (const auto& [node, reply] : rehearsed_) {
+      for (const auto& copy : reply.changes().moved_copies())
+        given_up.emplace(copy.shard(), copy.node());
+    }
+    removals_.merge(find_lost_past_(desk_, given_up, nodes_));
   }
 
   // Adding or removing a standby node moves second copies, which then start empty.
@@ -661,6 +664,7 @@ class Reload {
   const config::Document& file_;
   const config::Config& config_;
   ReadLaggingFiles read_lagging_files_;
+  FindLostPast find_lost_past_;
   ReloadOptions options_;
   group::Lines lines_;
   group::Lines rehearsal_lines_{desk_.env()};  // They stay open, which shows that this still runs.
@@ -686,11 +690,12 @@ class Reload {
 
 Status reload(Desk& desk, const config::Document& file,
               const std::function<env::Etcd&(const std::string&)>& etcd_of,
-              ReadLaggingFiles read_lagging_files, const ReloadOptions& options) {
-  Reload attempt(desk, file, read_lagging_files, options);
+              ReadLaggingFiles read_lagging_files, FindLostPast find_lost_past,
+              const ReloadOptions& options) {
+  Reload attempt(desk, file, read_lagging_files, find_lost_past, options);
   const Status outcome = attempt.run(etcd_of);
   return attempt.has_lost_to_the_first()
-             ? Reload(desk, file, read_lagging_files, options).run(etcd_of)
+             ? Reload(desk, file, read_lagging_files, find_lost_past, options).run(etcd_of)
              : outcome;
 }
 

@@ -25,9 +25,15 @@ struct ReloadOptions {
 using NodeOfShard = std::map<std::string, std::string>;
 using ReadLaggingFiles = void (*)(env::Etcd&, std::uint64_t epoch, Callback<Result<NodeOfShard>>);
 
+// As history::past_lost_with_copies.
+using ShardsAndNodes = std::set<std::pair<std::string, std::string>>;
+using FindLostPast = std::set<std::string> (*)(Desk&, const ShardsAndNodes& given_up,
+                                               const std::vector<std::string>& running_nodes);
+
 // The desk has the file's config. `etcd_of` gives a site's etcd.
 Status reload(Desk& desk, const config::Document& file,
               const std::function<env::Etcd&(const std::string& site)>& etcd_of,
-              ReadLaggingFiles read_lagging_files, const ReloadOptions& options);
+              ReadLaggingFiles read_lagging_files, FindLostPast find_lost_past,
+              const ReloadOptions& options);
 
 }  // namespace tidemark::admin

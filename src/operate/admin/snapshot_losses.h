@@ -1,4 +1,4 @@
-// Which named snapshots a new config would end, in all or in part.
+// Which named snapshots a new config would end, in all or in part, by what it removes.
 #pragma once
 
 #include <set>
@@ -7,11 +7,9 @@
 
 namespace tidemark::admin {
 
-// Lines for a reload's plan, one for each snapshot of the site. `moved_shards` have a copy that the
-// config gives up, perhaps on a node that is not asked.
+// Lines for a reload's plan, one for each snapshot of the site that loses a volume or a shard.
 std::set<std::string> snapshots_ended_by(const config::Config& config, const std::string& site,
                                          const status::Answers& answers,
-                                         const std::set<std::string>& removed_volumes,
-                                         const std::set<std::string>& moved_shards);
+                                         const std::set<std::string>& removed_volumes);
 
 }  // namespace tidemark::admin

@@ -9,6 +9,7 @@
 #include "cli/output.h"
 #include "cli/reader.h"
 #include "group/placement.h"
+#include "history/lost_past.h"
 #include "notes/etcd_note.h"
 #include "rejoin/carry_back.h"
 #include "restore/unmarked_rollback.h"
@@ -89,7 +90,7 @@ Status reload_file(const Invocation& invocation, const Options& options) {
   Status outcome =
       admin::reload(session.desk(), *file,
                     [&](const std::string& site) -> env::Etcd& { return session.etcd_of(site); },
-                    notes::read_lagging_files,
+                    notes::read_lagging_files, history::past_lost_with_copies,
                     {.may_remove = options.yes,
                      .leaves_stale_files = options.leaves_stale_files,
                      .is_dry_run = options.dry_run,
