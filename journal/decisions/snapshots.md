@@ -49,6 +49,7 @@ and may never be given up. Moving what a promotion depends on was not attempted.
 
 On a full disk the first version ended a snapshot every 250 ms while the applier wanted space. Another program that filled the disk for seconds
 would have ended them all. Cuts are committed while the journal has room, so now they end only if old content is what grows, or a journal is half full.
+That now holds only for [expendable ones](snapshots-on-a-full-disk.md).
 
 ## Measured
 

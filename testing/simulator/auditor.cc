@@ -36,6 +36,8 @@ void Auditor::begin_snapshot(Nanos age) {
   const Parts* parts = &cluster_.hosts().parts();
   inspect::SnapshotOrder order{.name = std::to_string(++snapshots_begun_)};
   if (age > 0ns && cluster_.config().history.window != 0ns) order.at = env.clock.wall() - age;
+  if (snapshots_begun_ % 2 == 1) order.keep = 1min;  // A wall clock's step passes that.
+  order.is_expendable = snapshots_begun_ % 3 == 0;
   if (snapshots_begun_ % 3 == 2) order.databases = {parts->begin()->second.volumes[0].database};
   site_snapshots_ =
       std::make_unique<inspect::SiteSnapshots>(env, cluster_.config(), cluster_.standby());

@@ -234,7 +234,9 @@ bool Hosts::is_troubled(const std::string& site) const {
 void Hosts::watch() {
   for (auto& [name, host] : hosts_) {
     host.may_fail |= has_disk_fault(name);
-    if (machine(name).disk().faults() != fake::DiskFaults{}) host.disk_failed_at = world_.now();
+    const fake::DiskFaults& faults = machine(name).disk().faults();
+    if (faults.capacity != fake::DiskFaults{}.capacity) host.disk_filled_at = world_.now();
+    if (faults != fake::DiskFaults{.capacity = faults.capacity}) host.disk_failed_at = world_.now();
     if (host.is_replaced && this->host(name) != nullptr)
       troubled_at_[machine(name).site()] = world_.now();
   }

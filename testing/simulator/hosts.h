@@ -90,7 +90,8 @@ class Hosts {
     return is_damaged(name) || swapped_at(name) != Nanos::min();
   }
 
-  // When its disk was last seen to be full or failing.
+  // When its disk was last seen to be full, or to be failing otherwise.
+  Nanos disk_filled_at(const std::string& name) const { return hosts_.at(name).disk_filled_at; }
   Nanos disk_failed_at(const std::string& name) const { return hosts_.at(name).disk_failed_at; }
   // Its own disk has given this run of it a reason to fail requests, or it was told to stop.
   bool may_fail(const std::string& name) const;
@@ -113,6 +114,7 @@ class Hosts {
     bool is_retired = false;
     bool is_replaced = false;
     std::uint64_t starts = 0;
+    Nanos disk_filled_at = Nanos::min();
     Nanos disk_failed_at = Nanos::min();
     bool is_damaged = false;
     Nanos swapped_at = Nanos::min();

@@ -5,6 +5,7 @@
 namespace tidemark::simulator {
 namespace {
 constexpr Nanos kInterval = 500ms;
+constexpr Nanos kClockError = 10s;  // What drift and jumps may add to a boot clock.
 }  // namespace
 
 void SnapshotWatch::note_made(const history::SnapshotStatus& status, const Parts& parts,
@@ -45,6 +46,13 @@ bool SnapshotWatch::may_have_ended(const Owed& owed) const {
       hosts.disk_failed_at(owed.node) >= owed.since || was_undone(owed)) {
     return true;
   }
+  const bool has_had_clients = cluster_.oracle().epoch().number() != owed.about.point().epoch();
+  if (hosts.disk_filled_at(owed.node) >= owed.since &&
+      (owed.about.is_expendable() || has_had_clients)) {
+    return true;
+  }
+  const Nanos keep = owed.about.keep_ms() * 1ms;
+  if (keep != 0ns && cluster_.world().now() - owed.since >= keep - kClockError) return true;
   for (const Part& part : std::views::values(*owed.parts)) {
     if (part.shard != owed.shard) continue;
     if (!hosts.parts().contains(part.name) || !hosts.wounds().unverifiable(owed.node, part).empty())

@@ -60,6 +60,26 @@ def test_snapshots_outlast_a_restart_a_lost_copy_and_a_promotion(lab: Lab) -> No
         assert copy_of(lab, one["name"]) == images[one["name"]].ljust(SIZE, b"\0")
 
 
+def test_replication_waits_for_a_snapshot_on_a_full_disk_and_a_promotion_does_not(lab: Lab) -> None:
+    def overwrite(site: str) -> bytes:
+        volume, content = lab.connect(site, "db000.data"), os.urandom(SIZE)
+        for offset in range(0, 16 * SIZE, SIZE):
+            volume.pwrite(content, offset)
+        return content * 16
+    lab.up(hosts=1, databases=1, volume_size=16 * SIZE, journal_size="8MiB", disk_size="270MiB",
+           rtt="2ms")
+    mail = overwrite("east")
+    lab.wait_until_on_every_copy()
+    lab.tidemark("snapshot", "create", "kept", site="west")
+    overwrite("east")
+    wait_until(lambda: "as snapshots do not give way: add space, or delete snapshot kept"
+               in str(lab.status("west")["problems"]), "replication to wait")
+    lab.promote()
+    assert copy_of(lab, "kept") == mail
+    later = overwrite("west")
+    assert lab.connect("west", "db000.data").pread(SIZE, 15 * SIZE) == later[:SIZE]
+
+
 def test_one_made_under_load_is_consistent_and_bad_orders_say_why(lab: Lab) -> None:
     lab.up(hosts=4, split=True)
     load = lab.start_load(rate=2000, duration="5s", zeroing=0.05)

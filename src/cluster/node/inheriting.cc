@@ -21,6 +21,7 @@ Status Inheriting::follow() {
   if (stage_ != kNew) return {};
   stage_ = kStoring;
   copy_.env.log.info("{}: was handed over to this node", copy_.shard.name);
+  copy_.disk.history().begin_inheriting();
   store().release_adopted_files_warily();
   *state().mutable_record() = copy_.record;
   state().clear_image();  // The standby has a later one.

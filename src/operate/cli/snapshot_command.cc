@@ -24,6 +24,7 @@ struct SnapshotOptions {
   std::optional<std::string> since;
   bool keeps_changes = false;
   bool may_be_partial = false;
+  bool is_expendable = false;
 };
 
 std::string date_of(std::int64_t unix_ms) { return inspect::format_moment(unix_ms * 1ms); }
@@ -52,6 +53,10 @@ std::vector<std::string> problems_of(const Session& session, SnapshotStatus stat
   if (const Status whole = check_whole(session, status); !whole) {
     problems.push_back(whole.error().message);
   }
+  if (status.about.is_unconfirmed() && !status.about.is_being_made()) {
+    problems.push_back(fmt::format("the command that made snapshot {} was interrupted: repeat it",
+                                   status.about.name()));
+  }
   if (!status.shards_on_one_copy.empty()) {
     problems.push_back(fmt::format("snapshot {} is on only one copy of {}", status.about.name(),
                                    status::name_a_few(status.shards_on_one_copy)));
@@ -71,6 +76,7 @@ Json json_of(const Session& session, const SnapshotStatus& status) {
           {"used_bytes", status.bytes},
           {"readable", check_whole(session, status).has_value()},
           {"only_changes", about.keeps_only_changes()},
+          {"expendable", about.is_expendable()},
           {"problems", problems_of(session, status)}};
 }
 
@@ -89,7 +95,8 @@ Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& opti
   inspect::SnapshotOrder order{.name = options.name,
                                .databases = options.databases,
                                .needs_a_free_name = true,
-                               .may_be_partial = options.may_be_partial};
+                               .may_be_partial = options.may_be_partial,
+                               .is_expendable = options.is_expendable};
   if (options.at) {
     const auto at = inspect::parse_point_name(*options.at, session.env().clock.wall());
     TRY(at);
@@ -166,12 +173,13 @@ Status list_exports(Session& session, SiteSnapshots& site, const SnapshotOptions
   Json& all = report() = Json::array();
   for (const auto& [shard, nodes] : status->nodes_of) {
     const config::Node& node = config.nodes.at(choose_node(shard, nodes, *earlier));
+    const history::proto::NamedSnapshot about = status->about_on(shard, node.name);
     for (const config::Volume& volume : config.shards.at(shard).volumes) {
       if (!status->sizes.contains(volume.name)) continue;
       if (!options.databases.empty() && !options.databases.contains(volume.database)) continue;
       const std::string name =
-          *earlier ? undo::changes_export_name(status->about, (*earlier)->about, volume.name)
-                   : undo::snapshot_export_name(status->about, volume.name);
+          *earlier ? undo::changes_export_name(about, (*earlier)->about, volume.name)
+                   : undo::snapshot_export_name(about, volume.name);
       if (!speaks_json()) fmt::print("{} {}\n", volume.name, uri_of(node, name));
       all.push_back({{"export", name},
                      {"uri", uri_of(node, name)},
@@ -231,6 +239,8 @@ void add_snapshot_commands(CLI::App& app) {
                 "Leave out the databases that the committed cut lacks")
       ->excludes(at);
   creating.add_option("--keep", options->keep, R"(Delete it after this time, such as "30d")");
+  creating.add_flag("--expendable", options->is_expendable,
+                    "End it early rather than let replication wait for disk space");
   add("list", "List the snapshots, oldest first", list);
   CLI::App& exporting =
       add("exports", "List a snapshot's volumes, each with its read-only NBD URI", list_exports);

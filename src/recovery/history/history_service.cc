@@ -154,6 +154,7 @@ Status HistoryService::follow(ship::Inbox& inbox, const ship::Vitals& vitals, bo
   image_ = image;
   whole_members_.reset();
   is_second_copy_ = is_second_copy;
+  limit_old_content();
   received_until_ = store_.head();
   applied_cut_ = 0;
   trims_ = std::make_unique<WaitingTrims>(store_);
@@ -194,8 +195,9 @@ void HistoryService::leave(const Error& reason) {
   borrower_.reset();
   trims_.reset();
   if (leveller_) leveller_->interrupt();
-  is_serving_ = false;
+  is_serving_ = is_inheriting_ = false;
   inbox_ = nullptr;
+  if (past_) past_->recorder()->leave_free(0);
   image_.reset();
   newest_complete_.Clear();
   held_back_ = {};
@@ -474,6 +476,7 @@ bool HistoryService::follows_layout(const std::string& name) const {
 }
 
 Result<std::shared_ptr<nbd::Export>> HistoryService::open(const std::string& name) {
+  if (!repair_.expired()) return std::unexpected(Error{"a repair is under way: try again", EAGAIN});
   if (name.starts_with("snapshot-")) return shelf_->open(name);
   const std::string volume = undo::volume_of_export(name);
   if (drill_ && name == drill_export(volume)) {
@@ -546,6 +549,11 @@ void HistoryService::describe(admin::proto::ShardStatus& status) const {
     }
   }
   describe_problems(status);
+  if (waits_for_snapshots()) {  // What is still to come may replace as much old content.
+    const std::uint64_t floor = bytes_free_of_snapshots();
+    status.set_space_wanted_bytes(2 * status.space_wanted_bytes() + floor -
+                                  std::min(floor, free_bytes_));
+  }
   if (!status.has_keeping()) return;
   const bool is_elsewhere =
       std::ranges::any_of(config_.shards.at(shard_).volumes,

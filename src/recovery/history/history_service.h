@@ -2,7 +2,8 @@
 // orders them.
 //
 // When the applier cannot keep up, views end, and replication waits for the rest. When the disk is
-// short, views end first, then points, and last named snapshots, unless they have been pledged.
+// short, views end first, then points, then expendable snapshots, unless they have been pledged.
+// For any other snapshot replication waits. That ends only if clients would have to wait instead.
 // Kept cuts are never given up. Loop thread only.
 #pragma once
 
@@ -96,6 +97,7 @@ class HistoryService {
       const wire::CutName& cut) const;  // If that is a point.
 
   // --- At a source.
+  void begin_inheriting() { is_inheriting_ = true; }  // Clients wait until all is applied.
   void begin_serving();
   bool on_complete(const cut::CompleteCut& cut);  // Whether a command has taken a view of it.
   // What its second copies have committed. Null if it feeds none. Their commits do not move the
@@ -142,9 +144,10 @@ class HistoryService {
   Status read_view(wire::CallerId id, const proto::Ranges& ranges, store::OnBad on_bad);
   Status list_changes(wire::CallerId id, const Extent& within);
   void start_drill(wire::CallerId id);
-  Status keep_snapshot(wire::CallerId id, proto::NamedSnapshot about);
+  Status keep_snapshot(wire::CallerId id, const proto::Request& request);
   void scan(wire::CallerId id, const proto::Scan& order);
   void repair(wire::CallerId id, const Extent& extent, Bytes content);
+  void spare_readers(const Extent& extent, Callback<Status> done);
   Status lend(wire::CallerId id, const proto::Borrow& order);
   void send(wire::CallerId id, proto::Reply message, Bytes body = {});
   void reply(wire::CallerId id, const Status& outcome);
@@ -195,7 +198,9 @@ class HistoryService {
   bool is_of_a_command(const Snapshot& view) const;
   std::vector<Snapshot*> views() const;
   std::uint64_t used_bytes(const Snapshot& view) const;
+  std::uint64_t bytes_free_of_snapshots() const;
   std::uint64_t kept_free_bytes() const;
+  void limit_old_content();
   std::uint64_t room_for_snapshots() const;
   std::uint64_t measure_unreserved_room();  // Of that.
   Status reserve_room(Caller& caller, std::uint64_t bytes);
@@ -203,15 +208,19 @@ class HistoryService {
   void watch();
   void measure_space();
   bool stops_for_space() const;
+  bool stops_clients() const;
+  bool waits_for_snapshots() const;
   Shortage::Disk disk_at_last_check() const;
   const Burden& burden() const;
   void yield_space();
   void yield_the_past(std::uint64_t lacking, const std::string& reason);
-  void yield_snapshot(const std::string& reason);
+  void yield_expendable(const std::string& reason);
+  void yield_to_clients();
   void yield_time();
   bool disk_hangs() const;
   std::string history_problem() const;
   std::string snapshot_problem() const;
+  std::string space_problem() const;
 
   env::Env env_;
   store::Store& store_;
@@ -239,6 +248,7 @@ class HistoryService {
   std::optional<wire::Members> whole_members_;  // Of `image_`, if its commit left none behind.
   bool is_second_copy_ = false;
   bool is_serving_ = false;
+  bool is_inheriting_ = false;
   Lsn received_until_{};
   std::optional<Nanos> received_at_;
   std::optional<LastCommit> last_commit_;
@@ -250,10 +260,12 @@ class HistoryService {
   std::shared_ptr<Drill> drill_;
   std::optional<undo::PastVolumes> drill_volumes_;  // As Caller::volumes.
   std::string drill_id_;
+  std::weak_ptr<void> repair_;  // It lives while one is changing what the past shows.
   DrillNotes drill_notes_;
   std::unique_ptr<DrillNote> partners_note_;
   std::set<std::uint64_t> written_drills_;  // The cuts of ended drills that were written to.
-  // The first commit that it stored in this epoch. An earlier process may have had drills up to it.
+  // The first commit that it stored in this epoch, or the last before a repair. Drills up to it may
+  // have shown other content.
   std::optional<std::uint64_t> first_commit_;
   std::map<wire::CallerId, Caller> callers_;
   proto::Bookmark bookmark_;
@@ -275,7 +287,8 @@ class HistoryService {
   std::uint64_t log_bytes_ = UINT64_MAX;
   bool log_has_grown_ = false;
   Shortage shortage_;
-  mutable Burden burden_;  // Each neighbour asks for it at each check.
+  std::optional<Nanos> clients_stopped_at_;  // For space, by any shard of the node.
+  mutable Burden burden_;                    // Each neighbour asks for it at each check.
   wire::Callers<proto::Request> service_;
   Lifetime role_;
 };

@@ -2,9 +2,7 @@
 #include <algorithm>
 
 #include "base/join.h"
-#include "base/rules.h"
 #include "config/quantity.h"
-#include "history/disputed.h"
 #include "history/drill_note.h"
 #include "history/history_service.h"
 #include "history/measuring.h"
@@ -100,6 +98,10 @@ Status HistoryService::obey(wire::CallerId id, const proto::Request& request, By
       if (waits) reply(id, {});
     }));
     if (waits) return {};
+  } else if (request.has_confirm_snapshot()) {
+    shelf_->confirm(request.confirm_snapshot(),
+                    [this, id](const Status& kept) { reply(id, kept); });
+    return {};
   } else if (request.has_delete_snapshots()) {
     shelf_->remove(request.delete_snapshots(), [this, id](const Status& gone) { reply(id, gone); });
     leveller_->forget(request.delete_snapshots());
@@ -147,7 +149,7 @@ Status HistoryService::use_view(wire::CallerId id, const proto::Request& request
     start_drill(id);
     return {};
   }
-  if (request.has_keep_snapshot()) return keep_snapshot(id, request.keep_snapshot());
+  if (request.has_keep_snapshot()) return keep_snapshot(id, request);
   const store::OnBad on_bad = on_bad_of(request);
   if (request.has_send()) return send_view(id, request.send(), on_bad);
   if (request.has_compare()) return compare_view(id, request.compare());
@@ -245,7 +247,9 @@ void HistoryService::start_drill(wire::CallerId id) {
   reply(id, {});
 }
 
-Status HistoryService::keep_snapshot(wire::CallerId id, proto::NamedSnapshot about) {
+Status HistoryService::keep_snapshot(wire::CallerId id, const proto::Request& request) {
+  proto::NamedSnapshot about = request.keep_snapshot();
+  about.set_is_unconfirmed(request.confirms_later());
   const Caller& caller = callers_.at(id);
   const undo::Held hold = caller.snapshot->hold();
   if (hold->terms().kind == undo::Hold::Kind::kView) return fail("its view was not made to last");
@@ -272,6 +276,7 @@ Status HistoryService::keep_snapshot(wire::CallerId id, proto::NamedSnapshot abo
         if (!durable) return reply(id, durable);
         shelf_->keep(about, callers_.at(id).snapshot,
                      [this, id](const Status& kept) { reply(id, kept); });
+        limit_old_content();
         leveller_->look_soon();
       });
   return {};
@@ -383,26 +388,6 @@ void HistoryService::scan(wire::CallerId id, const proto::Scan& order) {
     *answer.mutable_digests() = std::move(*digests);
     send(id, std::move(answer));
   });
-}
-
-// What a copy can read has passed its checksum, so it may yet be the right version.
-void HistoryService::repair(wire::CallerId id, const Extent& extent, Bytes content) {
-  Disputed version{.offset = extent.offset, .holder = kBeforeRepair};
-  for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
-    if (volume_id(volume.name) == extent.volume) version.volume = volume.name;
-  }
-  auto work = [=, &disk = env_.disk, folder = folder_, recorder = past_->recorder(),
-               content = std::move(content)](undo::View& view,
-                                             store::Image& image) mutable -> Status {
-    if (auto held = view.read(image, extent);
-        held && *held != content && rule_holds("keep-what-a-repair-replaces")) {
-      version.content = std::move(*held);
-      TRY(set_aside(disk, folder, version));
-    }
-    return view.mend(image, extent, content, *recorder);
-  };
-  callers_.at(id).snapshot->run(undo::kTurnBytes, std::move(work),
-                                [this, id](const Status& mended) { reply(id, mended); });
 }
 
 Status HistoryService::pin(wire::CallerId id, const proto::Pin& pin, bool is_pledge) {

@@ -9,26 +9,40 @@
 #include "history/shelf_leveller.h"
 #include "history/window.h"
 #include "site/patience.h"
+#include "status/site_status.h"
 
 namespace tidemark::history {
 namespace {
 
 constexpr Nanos kWatchInterval = 250ms;
 constexpr int kMaxChecksBehind = 8;
-// Staging stops with less than one journal free, and freeing part of a layer takes some room.
-constexpr std::uint64_t kJournalsFreeOfSnapshots = 2;
-constexpr std::uint64_t kJournalsKeptFree = 4;
+constexpr Nanos kPatienceOfClients = 1s;
+constexpr std::uint64_t kJournalsFreeOfPoints = 2;  // Beyond what is free of snapshots.
 constexpr std::uint64_t kJournalsOfWarning = 8;
 constexpr std::uint64_t kLeastWorthASnapshot = 16;  // It frees at least this part of a journal.
 
 }  // namespace
 
+// Staging stops with less than one journal free, and freeing part of a layer takes some room. A
+// promotion saves what the journal of each waiting shard replaces.
+std::uint64_t HistoryService::bytes_free_of_snapshots() const {
+  const auto waiting = std::ranges::count_if(neighbours_, [](const HistoryService* one) {
+    return one->shelf_ && one->shelf_->outranks_replication();
+  });
+  return (1 + std::max<std::uint64_t>(waiting, 1)) * store_.capacity();
+}
+
 std::uint64_t HistoryService::kept_free_bytes() const {
-  return kJournalsKeptFree * store_.capacity();
+  return bytes_free_of_snapshots() + kJournalsFreeOfPoints * store_.capacity();
 }
 
 std::uint64_t HistoryService::room_for_snapshots() const {
-  return free_bytes_ - std::min(free_bytes_, kJournalsFreeOfSnapshots * store_.capacity());
+  return free_bytes_ - std::min(free_bytes_, bytes_free_of_snapshots());
+}
+
+void HistoryService::limit_old_content() {
+  const bool may_wait = inbox_ != nullptr && shelf_->outranks_replication();
+  past_->recorder()->leave_free(may_wait ? bytes_free_of_snapshots() : 0);
 }
 
 std::uint64_t HistoryService::measure_unreserved_room() {
@@ -40,7 +54,7 @@ std::uint64_t HistoryService::measure_unreserved_room() {
   return room;
 }
 
-// Views, points and other snapshots may still grow into it, as they yield to a rollback's writes.
+// Old content may still grow into it. That then yields, or the standby takes the rollback later.
 Status HistoryService::reserve_room(Caller& caller, std::uint64_t bytes) {
   caller.reserved_bytes = 0;
   const std::uint64_t room = measure_unreserved_room();
@@ -67,6 +81,7 @@ void HistoryService::watch() {
   }
   window_->expire();
   shelf_->expire();
+  limit_old_content();
   const bool holds = past_->log()->has_holds();
   const bool keeps = inbox_ != nullptr && !inbox_->commitment().kept.empty();
   measure_space();
@@ -132,6 +147,15 @@ bool HistoryService::stops_for_space() const {
          (is_going_back || store_.head() - store_.tail() > store_.capacity() / 2);
 }
 
+bool HistoryService::stops_clients() const {
+  if (is_inheriting_) return store_.space_wanted() != 0;
+  return (is_serving_ || (rest_timer_ && rest_timer_->is_set())) && stops_for_space();
+}
+
+bool HistoryService::waits_for_snapshots() const {
+  return inbox_ != nullptr && store_.space_wanted() != 0 && shelf_->outranks_replication();
+}
+
 Shortage::Disk HistoryService::disk_at_last_check() const {
   Shortage::Disk disk{free_bytes_};
   for (const HistoryService* one : neighbours_) {
@@ -150,6 +174,11 @@ void HistoryService::yield_space() {
   const std::uint64_t lacking =
       std::max(wanted, kept_free_bytes() - std::min(kept_free_bytes(), free_bytes_));
   past_->set_pressed(lacking != 0);
+  if (std::ranges::none_of(neighbours_, &HistoryService::stops_clients)) {
+    clients_stopped_at_.reset();
+  } else if (!clients_stopped_at_) {
+    clients_stopped_at_ = env_.clock.steady();
+  }
   if (lacking == 0) return shortage_.note_none(disk_at_last_check());
   const std::string reason = "the disk is nearly full, and replication comes first";
   // A restore's view of a shard that stands still takes nothing, so ending it frees nothing.
@@ -183,7 +212,11 @@ void HistoryService::yield_the_past(std::uint64_t lacking, const std::string& re
     for (const auto& [name, bytes] : one->burden().in_points) all.in_points[name] += bytes;
     for (const auto& [name, bytes] : one->burden().in_snapshots) all.in_snapshots[name] += bytes;
   }
-  const std::set<std::string> spared = not_worth_evicting(all.in_points, all.in_snapshots);
+  std::set<std::string> spared = not_worth_evicting(all.in_points, all.in_snapshots);
+  auto has_expendable = [](const HistoryService* one) {
+    return !one->shelf_->oldest(Shelf::Among::kExpendable).empty();
+  };
+  if (clients_stopped_at_ && std::ranges::none_of(neighbours_, has_expendable)) spared.clear();
   auto spare_bytes = [&](const HistoryService* one) -> std::uint64_t {
     if (spared.empty()) return one->window_->is_pledged() ? 0 : one->window_->bytes();
     std::uint64_t sum = 0;
@@ -192,15 +225,18 @@ void HistoryService::yield_the_past(std::uint64_t lacking, const std::string& re
     return sum;
   };
   const HistoryService* largest = std::ranges::max(neighbours_, {}, spare_bytes);
-  if (spare_bytes(largest) == 0) return yield_snapshot(reason);
+  if (spare_bytes(largest) == 0) {
+    return clients_stopped_at_ ? yield_to_clients() : yield_expendable(reason);
+  }
   if (largest == this) window_->give_up(lacking, spared, reason);
 }
 
 // Another program may have filled the disk for a moment. So a snapshot ends only if old content is
 // taking the last of the space, or a shard is about to stop, and then not at once.
-void HistoryService::yield_snapshot(const std::string& reason) {
+void HistoryService::yield_expendable(const std::string& reason) {
+  constexpr auto kAmong = Shelf::Among::kExpendable;
   auto spare_bytes = [](const HistoryService* one) {
-    return one->shelf_->oldest().empty() ? 0 : one->shelf_->bytes();
+    return one->shelf_->oldest(kAmong).empty() ? 0 : one->shelf_->bytes();
   };
   const HistoryService* largest = std::ranges::max(neighbours_, {}, spare_bytes);
   const bool is_needed = std::ranges::any_of(neighbours_, &HistoryService::stops_for_space) ||
@@ -213,10 +249,25 @@ void HistoryService::yield_snapshot(const std::string& reason) {
   if (!is_needed) return;
   // A copy that waits falls out of step, so it does not wait for what it can regain.
   if (!shortage_.note_pressing(env_.clock.steady(), disk) &&
-      !leveller_->is_safe_on_partner(shelf_->oldest(), shortage_.pressing_since())) {
+      !leveller_->is_safe_on_partner(shelf_->oldest(kAmong), shortage_.pressing_since())) {
     return;
   }
-  if (frees_some ? largest == this : stops_for_space()) shelf_->give_up_oldest(reason);
+  if (frees_some ? largest == this : stops_for_space()) shelf_->give_up_oldest(kAmong, reason);
+}
+
+// Where clients write, there is no replication that could wait in their place.
+void HistoryService::yield_to_clients() {
+  if (env_.clock.steady() - *clients_stopped_at_ < kPatienceOfClients) return;
+  auto rank = [](const HistoryService* one) {
+    const Shelf& shelf = *one->shelf_;
+    const bool helps =
+        shelf.bytes() >= one->store_.capacity() / kLeastWorthASnapshot || one->stops_clients();
+    return std::tuple(!shelf.oldest(Shelf::Among::kExpendable).empty(),
+                      helps && !shelf.oldest(Shelf::Among::kAll).empty(), shelf.bytes());
+  };
+  const auto [has_expendable, helps, bytes] = rank(this);
+  if (std::ranges::max(neighbours_, {}, rank) != this || !(has_expendable || helps)) return;
+  shelf_->give_up_oldest(Shelf::Among::kAll, "the disk is full, and clients' writes come first");
 }
 
 // An applier also stands still while it saves what a large trim replaces.
@@ -267,13 +318,27 @@ std::string HistoryService::history_problem() const {
 }
 
 // It warns once the snapshots take as much as is left for them.
+std::string HistoryService::space_problem() const {
+  const std::uint64_t margin = std::max(shelf_->bytes(), kJournalsOfWarning * store_.capacity());
+  const std::string first = shelf_->oldest(Shelf::Among::kAll);
+  if (first.empty() || (room_for_snapshots() >= margin && !waits_for_snapshots())) return "";
+  if (inbox_ == nullptr || !shelf_->oldest(Shelf::Among::kExpendable).empty()) {
+    return fmt::format(
+        "the disk is filling, and snapshot {} will end first: free space, or delete snapshots",
+        first);
+  }
+  const std::uint64_t lacking = kept_free_bytes() - std::min(kept_free_bytes(), free_bytes_);
+  return fmt::format("{}: add space, or delete snapshot {}",
+                     waits_for_snapshots()
+                         ? "replication waits for disk space, as snapshots do not give way"
+                         : "the disk is filling, and replication will wait once it is full",
+                     status::name_a_few(shelf_->to_delete_for(lacking)));
+}
+
 std::string HistoryService::snapshot_problem() const {
   std::string problem = shelf_->loss();
-  const std::uint64_t margin = std::max(shelf_->bytes(), kJournalsOfWarning * store_.capacity());
-  if (!shelf_->oldest().empty() && room_for_snapshots() < margin) {
-    problem += fmt::format(
-        "{}the disk is filling, and snapshot {} will end first: free space, or delete snapshots",
-        problem.empty() ? "" : "; ", shelf_->oldest());
+  if (const std::string space = space_problem(); !space.empty()) {
+    problem += (problem.empty() ? "" : "; ") + space;
   }
   return problem.empty() ? "" : fmt::format("on {}, {}", node_, problem);
 }

@@ -19,6 +19,13 @@ constexpr std::ptrdiff_t kMostEnded = 100;             // That are remembered.
 constexpr std::ptrdiff_t kMostAwaitingPartner = 2000;  // And besides, while the other copy is away.
 constexpr std::uint64_t kMostFileBytes = 256 * kMiB;
 
+// A restart makes a snapshot younger by up to so much.
+Nanos most_unstored_age(Nanos keep) { return std::clamp<Nanos>(keep / 20, 1s, 10min); }
+
+bool is_expendable(const proto::NamedSnapshot& about) {
+  return about.is_expendable() || about.keeps_only_changes();
+}
+
 std::unexpected<Error> refuse(int code, std::string message) {
   return std::unexpected(Error{std::move(message), code});
 }
@@ -141,7 +148,7 @@ void Shelf::note_place(Entry& entry) const {
 }
 
 void Shelf::take_up(const proto::NamedSnapshot& about, const Found& found) {
-  Entry& entry = entries_.emplace_back(Entry{about});
+  Entry& entry = entries_.emplace_back(Entry{.about = about, .born_at = birth_of(about)});
   if (!about.ended_because().empty()) return;
   if (found.overlays.contains(about.id())) {
     const std::uint64_t layer = about.overlays().empty() ? about.layer() : about.base_layer();
@@ -168,7 +175,10 @@ void Shelf::store(Callback<Status> done) {
   proto::NamedSnapshots stored;
   stored.set_format(kFormat);
   stored.set_store_id(copy_.store_id);
-  for (const Entry& entry : entries_) *stored.add_all() = entry.about;
+  for (Entry& entry : entries_) {
+    if (entry.hold) entry.about.set_age_ms(age_of(entry) / 1ms);
+    *stored.add_all() = entry.about;
+  }
   is_unstored_ = false;
   if (!worker_) worker_ = env_.loop.worker("snapshots", env::Priority::kBackground);
   worker_->compute(
@@ -193,6 +203,7 @@ void Shelf::end(Entry& entry, const std::string& reason) {
   env_.log.info("{}: snapshot {} ends: {}", copy_.shard, entry.about.name(), reason);
   past_.log()->release(std::exchange(entry.hold, nullptr));
   entry.about.set_ended_because(reason);
+  entry.about.set_age_ms(age_of(entry) / 1ms);
   entry.about.set_awaits_partner(!copy_.partner().empty());
   entry.about.clear_overlays();
   entry.about.clear_volumes();
@@ -216,9 +227,40 @@ void Shelf::keep(proto::NamedSnapshot about, const std::shared_ptr<Snapshot>& vi
   about.mutable_point()->clear_members();
   about.mutable_point()->clear_evicted();
   about.set_created_unix_ms(env_.clock.wall() / 1ms);
-  note_place(entries_.emplace_back(Entry{std::move(about), std::move(hold), view}));
+  note_place(
+      entries_.emplace_back(Entry{std::move(about), std::move(hold), view, env_.clock.boot()}));
   damage_.clear();
   store(std::move(done));
+}
+
+void Shelf::confirm(std::uint64_t id, Callback<Status> done) {
+  const auto entry =
+      std::ranges::find(entries_, id, [](const Entry& one) { return one.about.id(); });
+  if (entry == entries_.end()) return done(refuse(ENOENT, "it has no such snapshot"));
+  entry->about.clear_is_unconfirmed();
+  store(std::move(done));
+}
+
+void Shelf::rename_exports(VolumeId volume, Callback<Status> done) {
+  bool has_renamed = false;
+  for (Entry& entry : entries_) {
+    if (!entry.check_readable() || !entry.hold->has(volume)) continue;
+    entry.about.set_repairs(entry.about.repairs() + 1);
+    entry.exports.reset();
+    has_renamed = true;
+  }
+  has_renamed ? store(std::move(done)) : done({});
+}
+
+std::vector<std::shared_ptr<Snapshot>> Shelf::exported_views() const {
+  std::vector<std::shared_ptr<Snapshot>> views;
+  for (const Entry& entry : entries_) {
+    for (const Reader& reader : entry.readers) {
+      if (auto view = reader.view.lock(); view && reader.is_export)
+        views.push_back(std::move(view));
+    }
+  }
+  return views;
 }
 
 void Shelf::delete_entry(Entry& entry, bool keeps_changes, const std::string& reason) {
@@ -246,6 +288,7 @@ void Shelf::remove(const proto::DeleteSnapshots& order, Callback<Status> done) {
   store(std::move(done));
 }
 
+// A wall clock can be wrong for good, so the time must also have been seen to pass.
 void Shelf::expire() {
   for (Entry& entry : entries_) {
     if (!entry.hold) continue;
@@ -254,16 +297,18 @@ void Shelf::expire() {
       end(entry, "old content could not be saved: " + health.error().message);
     } else if (time != 0ns &&
                entry.overdue.check(env_.clock, entry.about.created_unix_ms(), time) &&
-               !is_pledged(entry) && copy_.may_expire(entry.about)) {
+               age_of(entry) >= time && !is_pledged(entry) && copy_.may_expire(entry.about)) {
       entry.about.set_has_expired(true);
       end(entry, "its --keep has passed");
+    } else if (const Nanos stored = entry.about.age_ms() * 1ms; stored < time) {
+      is_unstored_ |= age_of(entry) - stored >= most_unstored_age(time);
     }
   }
   if (is_unstored_) store();
 }
 
-void Shelf::give_up_oldest(const std::string& reason) {
-  const Entry* oldest = find_oldest();
+void Shelf::give_up_oldest(Among among, const std::string& reason) {
+  const Entry* oldest = find_oldest(among);
   for (Entry& entry : entries_) {
     if (&entry == oldest) end(entry, reason);
   }
@@ -279,22 +324,43 @@ void Shelf::end_those(undo::IsUndone is_undone) {
   if (is_unstored_) store();
 }
 
-// One that keeps only a list frees little, so it comes last.
-const Shelf::Entry* Shelf::find_oldest() const {
+// One that keeps only a list frees little, so it is the last of the expendable ones.
+const Shelf::Entry* Shelf::find_oldest(Among among) const {
   const Entry* oldest = nullptr;
   auto rank = [](const Entry& one) {
-    return std::pair(one.about.keeps_only_changes(), undo::order_of(one.about.point()));
+    return std::tuple(!is_expendable(one.about), one.about.keeps_only_changes(),
+                      undo::order_of(one.about.point()));
   };
   for (const Entry& entry : entries_) {
-    if (!entry.hold || is_pledged(entry)) continue;
-    if (oldest == nullptr || rank(entry) < rank(*oldest)) oldest = &entry;
+    if (!entry.hold || (among == Among::kExpendable && !is_expendable(entry.about))) continue;
+    if ((oldest == nullptr || rank(entry) < rank(*oldest)) && !is_pledged(entry)) oldest = &entry;
   }
   return oldest;
 }
 
-std::string Shelf::oldest() const {
-  const Entry* oldest = find_oldest();
+std::string Shelf::oldest(Among among) const {
+  const Entry* oldest = find_oldest(among);
   return oldest != nullptr ? oldest->about.name() : "";
+}
+
+bool Shelf::outranks_replication() const {
+  return std::ranges::any_of(
+      entries_, [](const Entry& entry) { return entry.hold && !is_expendable(entry.about); });
+}
+
+std::vector<std::string> Shelf::to_delete_for(std::uint64_t bytes) const {
+  std::multimap<std::pair<std::uint64_t, std::uint64_t>, const Entry*> by_age;
+  for (const Entry& entry : entries_) {
+    if (!entry.hold || entry.about.keeps_only_changes() || is_pledged(entry)) continue;
+    by_age.emplace(undo::order_of(entry.about.point()), &entry);
+  }
+  std::vector<std::string> names;
+  for (const auto& [order, entry] : by_age) {
+    const std::uint64_t first = by_age.begin()->second->hold->layer();
+    if (!names.empty() && past_.log()->disk_bytes(first, entry->hold->layer()) >= bytes) break;
+    names.push_back(entry->about.name());
+  }
+  return names;
 }
 
 std::uint64_t Shelf::bytes() const {
@@ -336,6 +402,7 @@ std::string Shelf::loss() const {
 
 proto::NamedSnapshot Shelf::present_part_of(const Entry& entry) const {
   proto::NamedSnapshot about = entry.about;
+  if (entry.hold) about.set_age_ms(age_of(entry) / 1ms);
   about.clear_volumes();
   for (const proto::PastVolume& volume : entry.about.volumes()) {
     if (copy_.still_has(volume)) {
@@ -459,6 +526,13 @@ Result<std::shared_ptr<nbd::Export>> Shelf::open(const std::string& asked_name) 
   const auto entry = std::ranges::find(entries_, export_name, [&](const Entry& one) {
     return undo::snapshot_export_name(one.about, name);
   });
+  auto had_that_name = [&](const Entry& one) {
+    return one.about.repairs() != 0 &&
+           export_name.starts_with("snapshot-" + undo::name_and_id_of(one.about));
+  };
+  if (entry == entries_.end() && std::ranges::any_of(entries_, had_that_name)) {
+    return refuse(ENOENT, "a repair has renamed this snapshot's exports: list them again");
+  }
   TRY(find_readable(entry == entries_.end() ? 0 : entry->about.id()));
   const proto::NamedSnapshot& about = entry->about;
   const auto volume = std::ranges::find(about.volumes(), name, &proto::PastVolume::name);
@@ -470,6 +544,7 @@ Result<std::shared_ptr<nbd::Export>> Shelf::open(const std::string& asked_name) 
     undo::PastVolumes all;
     auto view = view_of(about.id(), false, all);
     TRY(view);
+    entry->readers.back().is_export = true;
     exports = std::make_shared<Drill>(
         std::move(*view), PartnerView::of_snapshot(env_, copy_.shard, copy_.partner(), about.id()),
         Drill::Access::kReadOnly);

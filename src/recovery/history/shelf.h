@@ -31,6 +31,9 @@ class Shelf {
     std::function<bool(const proto::NamedSnapshot&)> may_expire;
   };
 
+  // Those that end rather than let replication wait for disk space, or all that no rollback needs.
+  enum class Among { kExpendable, kAll };
+
   struct Found {
     Result<proto::NamedSnapshots> stored;
     std::map<std::uint64_t, undo::Spans>
@@ -49,16 +52,24 @@ class Shelf {
   void describe(proto::State& state) const;
   void describe(admin::proto::ShardStatus& status) const;
   std::uint64_t bytes() const;  // Of the undo log from the oldest on, and of overlays.
-  std::uint64_t bytes_of(VolumeId volume) const;  // Of content, for those that can be given up.
-  std::string oldest() const;                     // Its name. Empty if none is kept.
+  std::uint64_t bytes_of(VolumeId volume) const;  // Of content, for those that are not pledged.
+  std::string oldest(Among among) const;          // The name of the first to be given up. Or empty.
+  bool outranks_replication() const;              // It keeps one that is not expendable.
+  // The names of the oldest ones, as many as it takes to free `bytes`, or all that can be deleted.
+  std::vector<std::string> to_delete_for(std::uint64_t bytes) const;
   std::string loss() const;  // Of one that should still be there. Empty if there is none.
 
   // `about` has its point and volumes, which `view` holds durably.
   void keep(proto::NamedSnapshot about, const std::shared_ptr<Snapshot>& view,
             Callback<Status> done);
+  void confirm(std::uint64_t id, Callback<Status> done);  // Every shard has it.
+  // Durably gives new export names to those that have the volume. The former names open nothing.
+  void rename_exports(VolumeId volume, Callback<Status> done);
+  // Of the exports that are open, also by a former name.
+  std::vector<std::shared_ptr<Snapshot>> exported_views() const;
   void remove(const proto::DeleteSnapshots& order, Callback<Status> done);
   void expire();  // Call it often.
-  void give_up_oldest(const std::string& reason);
+  void give_up_oldest(Among among, const std::string& reason);
   void end_those(undo::IsUndone is_undone);
 
   // It ends with the snapshot. With `is_pledge`, the snapshot lasts for as long as it does.
@@ -71,8 +82,9 @@ class Shelf {
 
   // --- Keeping level with the site's other copy. `theirs` is as that describes it.
   bool has_news() const;  // It keeps some, or the other may keep one that has ended here.
-  std::uint64_t fingerprint() const;                                 // Equal if both keep the same.
-  void learn_from(const std::vector<proto::NamedSnapshot>& theirs);  // What was deleted.
+  std::uint64_t fingerprint() const;  // Equal if both keep the same.
+  void learn_from(
+      const std::vector<proto::NamedSnapshot>& theirs);  // Deletions, ages, confirmations.
   bool lacks(const proto::NamedSnapshot& theirs) const;
   // A new hold, of the volumes of `about`, on the next later snapshot that has them all. Or null.
   undo::Held hold_next_after(const proto::NamedSnapshot& about) const;
@@ -83,11 +95,13 @@ class Shelf {
   struct Reader {
     std::weak_ptr<Snapshot> view;
     bool is_pledge = false;
+    bool is_export = false;
   };
   struct Entry {
     proto::NamedSnapshot about;
     undo::Held hold;  // Null once it has ended.
     std::weak_ptr<Snapshot> maker;
+    Nanos born_at{};  // By the boot clock, at the latest. `about` has the age that was stored last.
     Overdue overdue;
     std::vector<Reader> readers;
     std::weak_ptr<Drill> exports;
@@ -101,7 +115,11 @@ class Shelf {
   void take_up(const proto::NamedSnapshot& about, const Found& found);
   void note_place(Entry& entry) const;  // Of its hold, for the file.
   void delete_entry(Entry& entry, bool keeps_changes, const std::string& reason);
-  const Entry* find_oldest() const;  // That can be given up. Or null.
+  const Entry* find_oldest(Among among) const;  // Or null.
+  Nanos age_of(const Entry& entry) const { return env_.clock.boot() - entry.born_at; }
+  Nanos birth_of(const proto::NamedSnapshot& about) const {
+    return env_.clock.boot() - about.age_ms() * 1ms;
+  }
   void store(Callback<Status> done = {});
   void end(Entry& entry, const std::string& reason);
   // As it can be read now: `evicted` names the volumes that have been removed since.

@@ -19,7 +19,8 @@ std::uint64_t Shelf::fingerprint() const {
   for (const Entry& entry : entries_) {
     if (!entry.hold) continue;
     const auto volumes = std::ranges::count_if(entry.about.volumes(), copy_.still_has);
-    const std::array<std::int64_t, 2> facts{volumes, entry.about.keeps_only_changes() ? 1 : 0};
+    const std::array<std::int64_t, 2> facts{volumes, (entry.about.keeps_only_changes() ? 1 : 0) +
+                                                         (entry.about.is_unconfirmed() ? 2 : 0)};
     sum += XXH3_64bits_withSeed(facts.data(), sizeof facts, entry.about.id());
   }
   return sum;
@@ -33,6 +34,11 @@ void Shelf::learn_from(const std::vector<proto::NamedSnapshot>& theirs) {
     const bool was_deleted =
         is_known && (other->is_deleted() ? !entry.about.is_deleted()
                                          : other->keeps_only_changes() && entry.check_readable());
+    if (is_known) entry.born_at = std::min(entry.born_at, birth_of(*other));
+    if (is_known && entry.about.is_unconfirmed() && !other->is_unconfirmed()) {
+      entry.about.clear_is_unconfirmed();
+      is_unstored_ = true;
+    }
     if (was_deleted && !is_pledged(entry)) {
       delete_entry(entry, !other->is_deleted(), other->ended_because());
       past_.tend();
@@ -82,6 +88,8 @@ void Shelf::regain(proto::NamedSnapshot about, const undo::Held& hold) {
   Entry& entry = known != entries_.end() ? *known : entries_.emplace_back();
   about.clear_bytes();
   about.clear_is_pledged();
+  about.set_repairs(std::max(about.repairs(), entry.about.repairs()));
+  entry.born_at = birth_of(about);
   entry.about = std::move(about);
   past_.log()->release(std::exchange(entry.hold, hold));
   entry.exports.reset();

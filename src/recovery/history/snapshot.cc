@@ -15,7 +15,7 @@ Snapshot::Snapshot(store::Store& store, env::Worker& cleaner, std::shared_ptr<un
       view_(std::move(view)),
       hold_(view_->hold()),
       is_reached_(hold_->has_begun() && hold_->lsn() <= std::min(store.imaged(), store.applied()) &&
-                  (store.staged_bytes() == 0 || store.imaged() < store.scheduled())),
+                  (store.staged_bytes() == 0 || hold_->lsn() < store.scheduled())),
       point_(std::move(point)) {}
 
 void Snapshot::track_changes() {

@@ -44,6 +44,7 @@ void add_holders(const std::string& shard, const Sightings& seen, SnapshotStatus
   for (const Sighting& one : holders) most = std::max(most, one.about.volumes_size());
   for (const auto& [line, about, flaws] : holders) {
     status.bytes += about.bytes();
+    status.repairs[{shard, line->node()}] = about.repairs();
     if (about.keeps_only_changes()) status.about.set_keeps_only_changes(true);
     if (about.is_being_made()) status.about.set_is_being_made(true);
     if (about.is_pledged()) status.about.set_is_pledged(true);
@@ -54,11 +55,21 @@ void add_holders(const std::string& shard, const Sightings& seen, SnapshotStatus
   }
 }
 
+bool all_answer(const proto::NamedSnapshot& about, const Lines& lines, const Answers& answers) {
+  for (std::size_t i = 0; i < lines.size(); ++i) {
+    if (!answers[i] && std::ranges::count(about.shards(), lines[i]->shard()) > 0) return false;
+  }
+  return true;
+}
+
 SnapshotStatus status_of(const Sightings& seen, const Lines& lines, const Answers& answers) {
   SnapshotStatus status{.about = seen.front().about};
   status.about.clear_volumes();
   status.about.clear_ended_because();
   status.about.mutable_point()->clear_evicted();
+  status.about.clear_repairs();
+  status.about.set_is_unconfirmed(
+      std::ranges::all_of(seen, &proto::NamedSnapshot::is_unconfirmed, &Sighting::about));
   for (const std::string& shard : status.about.shards()) {
     add_holders(shard, seen, status);
     if (const auto nodes = status.nodes_of.find(shard); nodes != status.nodes_of.end()) {
@@ -75,9 +86,10 @@ SnapshotStatus status_of(const Sightings& seen, const Lines& lines, const Answer
     for (std::size_t i = 0; i < lines.size(); ++i) {
       if (!answers[i] && lines[i]->shard() == shard) reason = answers[i].error().message;
     }
-    status.is_unfinished |= reason.empty();
+    status.is_unfinished |= reason.empty() && std::ranges::count(lines, shard, &Line::shard) > 0;
     if (reason.empty()) reason = fmt::format("no copy of {} has it", shard);
   }
+  status.is_unfinished &= status.about.is_unconfirmed() && all_answer(status.about, lines, answers);
   status.about.mutable_point()->mutable_removed()->Add(status.removed_volumes.begin(),
                                                        status.removed_volumes.end());
   return status;
@@ -105,6 +117,13 @@ std::vector<proto::NamedSnapshot> snapshots_in(const proto::State& state) {
     *about.mutable_shards() = full->shards();
   }
   return all;
+}
+
+proto::NamedSnapshot SnapshotStatus::about_on(const std::string& shard,
+                                              const std::string& node) const {
+  proto::NamedSnapshot there = about;
+  if (repairs.contains({shard, node})) there.set_repairs(repairs.at({shard, node}));
+  return there;
 }
 
 Status SnapshotStatus::check_readable(const config::Config& config,

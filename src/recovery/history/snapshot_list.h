@@ -14,10 +14,14 @@ struct SnapshotStatus {
   std::map<std::string, std::uint64_t> sizes;                // Of the volumes that those have.
   std::set<std::string> removed_volumes;                     // From the group, since.
   std::map<std::string, std::string> lacking_shards;         // With the reason.
-  bool is_unfinished = false;  // Every copy of some shard answers, and none has heard of it.
-  std::vector<std::string> shards_on_one_copy;  // Of two.
-  std::uint64_t bytes = 0;                      // On all copies, up to the next.
+  // It was never complete: all copies answer, none has it confirmed, and some shard's never had it.
+  bool is_unfinished = false;
+  std::map<std::pair<std::string, std::string>, std::uint64_t> repairs;  // By shard and node.
+  std::vector<std::string> shards_on_one_copy;                           // Of two.
+  std::uint64_t bytes = 0;  // On all copies, up to the next.
 
+  // What names the exports of that copy.
+  proto::NamedSnapshot about_on(const std::string& shard, const std::string& node) const;
   // Of these databases, or of all that it was made of.
   Status check_readable(const config::Config& config,
                         const std::set<std::string>& databases = {}) const;

@@ -79,7 +79,7 @@ Status SiteSnapshots::choose_volumes() {
 
 void SiteSnapshots::look() {
   list([this](history::SnapshotList listed) {
-    // An older one may rather have lost its disks.
+    // An older one may have been put to use as it is.
     std::erase_if(listed.snapshots, [&](const history::SnapshotStatus& one) {
       const bool is_interrupted =
           one.is_unfinished && !one.about.is_being_made() && one.about.name() == order_.name &&
@@ -90,6 +90,10 @@ void SiteSnapshots::look() {
     delete_ids(listed.leftovers, false, [this, listed](const auto&) {
       const Status begun = begin(listed);
       if (begun) return;
+      if (const auto other = listed.find(order_.name);
+          other && other->about.is_unconfirmed() && other->lacking_shards.empty()) {
+        return confirm(*other, std::unexpected(begun.error()));
+      }
       begun.error().code == EAGAIN ? retry(begun.error()) : finish(std::unexpected(begun.error()));
     });
   });
@@ -116,6 +120,7 @@ Status SiteSnapshots::begin(const history::SnapshotList& listed) {
   about_.set_name(order_.name);
   about_.set_id(env_.loop.random() | 1);
   about_.set_keep_ms(order_.keep / 1ms);
+  about_.set_is_expendable(order_.is_expendable);
   objections_.clear();
   std::ignore = those_that_agreed(lines_.all(), states_);
   const auto shards = std::views::keys(wanted_);
@@ -270,6 +275,7 @@ Status SiteSnapshots::choose_databases(const history::Answers& pinned) {
 void SiteSnapshots::keep(const history::Lines& lines) {
   history::proto::Request request;
   *request.mutable_keep_snapshot() = about_;
+  request.set_confirms_later(true);
   request.set_lists_snapshots(true);
   ask_enough(
       lines, request, kDiskPatience, kDiskGrace, [this, lines](const history::Answers& answers) {
@@ -285,8 +291,32 @@ void SiteSnapshots::keep(const history::Lines& lines) {
             std::ranges::find(listed.snapshots, about_.id(),
                               [](const history::SnapshotStatus& one) { return one.about.id(); });
         if (made == listed.snapshots.end()) return finish(fail("it was deleted at once"));
-        finish(*made);
+        history::SnapshotStatus confirmed = *made;
+        confirmed.about.clear_is_unconfirmed();
+        confirm(*made, confirmed);
       });
+}
+
+// A copy that misses this learns it from the other.
+void SiteSnapshots::confirm(const history::SnapshotStatus& whole,
+                            Result<history::SnapshotStatus> outcome) {
+  history::Lines lines = lines_.all();
+  std::erase_if(lines, [&](const history::Line* line) {
+    return !whole.nodes_of.contains(line->shard()) ||
+           std::ranges::count(whole.nodes_of.at(line->shard()), line->node()) == 0;
+  });
+  if (lines.empty()) return finish(fail("it has ended at once"));
+  const auto shards = std::views::keys(whole.nodes_of);
+  needed_shards_ = {shards.begin(), shards.end()};
+  history::proto::Request request;
+  request.set_confirm_snapshot(whole.about.id());
+  auto on_confirmed = [this, lines, outcome = std::move(outcome)](const history::Answers& answers) {
+    const Status stored = check_every_shard(those_that_agreed(lines, answers));
+    if (stored) return finish(outcome);
+    finish(fail("snapshot {} is not confirmed ({}): run this again", order_.name,
+                stored.error().message));
+  };
+  ask_enough(lines, request, kDiskPatience, kDiskGrace, std::move(on_confirmed));
 }
 
 history::Lines SiteSnapshots::those_that_agreed(const history::Lines& lines,

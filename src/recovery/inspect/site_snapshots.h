@@ -1,6 +1,6 @@
 // What commands do with a whole site's named snapshots. One call at a time; destroying the object
-// interrupts it. A creation that is interrupted in its last step may leave part of a snapshot,
-// which is listed as such.
+// interrupts it. A creation that is interrupted in its last steps may leave all or part of a
+// snapshot unconfirmed. Repeating it confirms the former, and replaces the latter.
 #pragma once
 
 #include "history/snapshot_list.h"
@@ -18,6 +18,7 @@ struct SnapshotOrder {
   bool needs_a_free_name = false;
   bool is_of_second_copies = false;  // The site is a promoted source, which commits among those.
   bool may_be_partial = false;       // It leaves out any database that its cut lacks.
+  bool is_expendable = false;        // It ends sooner than let replication wait for disk space.
 };
 
 // What a promoted source's second copies say as standbys. The owners then say nothing.
@@ -47,6 +48,7 @@ class SiteSnapshots {
   void pin(const history::Lines& lines, const history::proto::Pin& pin, const wire::CutName& cut);
   Status choose_databases(const history::Answers& pinned);
   void keep(const history::Lines& lines);
+  void confirm(const history::SnapshotStatus& whole, Result<history::SnapshotStatus> outcome);
   // Of a shard that it needs and that is not among `lines`: why.
   Status check_every_shard(const history::Lines& lines) const;
   history::Lines those_that_agreed(const history::Lines& lines, const history::Answers& answers);

@@ -34,7 +34,8 @@ inline std::string name_and_id_of(const history::proto::NamedSnapshot& snapshot)
 }
 inline std::string snapshot_export_name(const history::proto::NamedSnapshot& snapshot,
                                         const std::string& volume) {
-  return fmt::format("snapshot-{}/{}", name_and_id_of(snapshot), volume);
+  return fmt::format("snapshot-{}{}/{}", name_and_id_of(snapshot),
+                     snapshot.repairs() == 0 ? "" : fmt::format(".{}", snapshot.repairs()), volume);
 }
 // The same content, with a bitmap of what has changed since `earlier`.
 inline std::string changes_export_name(const history::proto::NamedSnapshot& snapshot,

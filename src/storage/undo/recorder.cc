@@ -58,7 +58,7 @@ Status Recorder::before_apply(store::Image& image, std::span<const store::Record
   is_interrupted_ = false;
   TRY(attempt(failed_saves_, [&]() -> Status {
     while (saved_until_ != backlog::kPastTheEnd && !interrupted_) {
-      TRY(save(image, changed, saved_until_));
+      TRY(save(image, changed, saved_until_, left_free_));
       if (is_interrupted_ && saved_until_ != backlog::kPastTheEnd) interrupted_ = step;
     }
     return {};
@@ -81,7 +81,7 @@ Status Recorder::reach(Lsn lsn) {
   return attempt(failed_layers_, [&] { return follow_holds(); });
 }
 
-Status Recorder::before_mend(Lsn lsn, store::Image& image, std::span<const Extent> extents) {
+Status Recorder::before_repair(Lsn lsn, store::Image& image, std::span<const Extent> extents) {
   reached_ = std::max(reached_, lsn);
   backlog::ExtentSet changed;
   for (const Extent& extent : extents) changed.add(extent);
@@ -92,8 +92,11 @@ Status Recorder::before_mend(Lsn lsn, store::Image& image, std::span<const Exten
     }
     return follow_holds();
   };
-  const Status saved = insist([&] { return attempt(failed_layers_, work); });
-  // The caller cannot wait.
+  return insist([&] { return attempt(failed_layers_, work); });
+}
+
+Status Recorder::before_mend(Lsn lsn, store::Image& image, std::span<const Extent> extents) {
+  const Status saved = before_repair(lsn, image, extents);
   return saved || is_pledged_ ? saved : give_up(saved.error());
 }
 
@@ -215,8 +218,8 @@ void Recorder::choose_lookups(const Spans& spans) {
   saved_.set(chosen);
 }
 
-Status Recorder::save(store::Image& image, const backlog::ExtentSet& changed,
-                      backlog::Place& place) {
+Status Recorder::save(store::Image& image, const backlog::ExtentSet& changed, backlog::Place& place,
+                      std::uint64_t left_free) {
   TRY(follow_holds());
   if (!layer_ || (is_marked_ == false && !rule_holds("save-for-views"))) {
     place = backlog::kPastTheEnd;
@@ -228,6 +231,9 @@ Status Recorder::save(store::Image& image, const backlog::ExtentSet& changed,
   const auto gaps = find_unsaved(changed, place);
   TRY(gaps);
   if (gaps->empty()) return {};
+  if (left_free != 0 && folder_.disk.free_bytes(folder_.path).value_or(UINT64_MAX) < left_free) {
+    return std::unexpected(Error{"the disk has no room for the old content of snapshots", ENOSPC});
+  }
   TRY(save_some(image, *gaps, place));
   const bool syncs = is_marked_ == true && rule_holds("sync-history-before-applying");
   TRY(syncs ? layer_->sync() : layer_->write_out());

@@ -23,11 +23,16 @@ class Recorder final : public store::ApplyObserver {
   // The image has reached `lsn`. Gives each hold up to there a layer, and stops keeping, durably,
   // what no hold needs.
   Status reach(Lsn lsn);
-  // The same, before these whole blocks are changed outside the journal.
+  // The same, before these whole blocks are changed outside the journal. After a failure they must
+  // stay as they are.
+  Status before_repair(Lsn lsn, store::Image& image, std::span<const Extent> extents);
+  // The same for a promotion, which cannot wait: unless it is pledged, a failure ends every hold.
   Status before_mend(Lsn lsn, store::Image& image, std::span<const Extent> extents);
 
   // Any thread.
   void set_pledged(bool is_pledged) { is_pledged_ = is_pledged; }
+  // The applier waits, as on a full disk, rather than save anything while less than this is free.
+  void leave_free(std::uint64_t bytes) { left_free_ = bytes; }
   std::optional<VolumeId> saving() const { return saving_; }  // At this moment.
   // Has a before_apply() that is under way fail soon, so that the applier does what waits for its
   // step to end. The next try goes on from there.
@@ -42,7 +47,8 @@ class Recorder final : public store::ApplyObserver {
   Status stop();
   void choose_lookups(const Spans& spans);
   // These three go as far as is wise for one sync, and advance `place`.
-  Status save(store::Image& image, const backlog::ExtentSet& changed, backlog::Place& place);
+  Status save(store::Image& image, const backlog::ExtentSet& changed, backlog::Place& place,
+              std::uint64_t left_free = 0);
   Result<std::vector<Extent>> find_unsaved(const backlog::ExtentSet& changed,
                                            backlog::Place& place);
   Status save_some(store::Image& image, const std::vector<Extent>& gaps, backlog::Place& place);
@@ -69,6 +75,7 @@ class Recorder final : public store::ApplyObserver {
   int failed_layers_ = 0;
   std::atomic<bool> is_interrupted_ = false;
   std::atomic<bool> is_pledged_ = false;
+  std::atomic<std::uint64_t> left_free_ = 0;
   std::atomic<std::optional<VolumeId>> saving_;
 };
 

@@ -215,6 +215,20 @@ Status View::write(store::Image& image, const Extent& extent, ByteView data) {
   return {};
 }
 
+// What cannot be read has no content to keep.
+Status View::freeze(store::Image& image, const Extent& extent) {
+  const Extent cells = store::whole_cells(extent);
+  const auto content = read(image, cells);
+  if (content || content.error().code != store::kBadBlock) {
+    return break_on_error(content ? write(image, cells, *content)
+                                  : std::unexpected(content.error()));
+  }
+  if (cells.length <= store::kMarkCellBytes) return {};
+  const std::uint64_t half = cells.length / store::kMarkCellBytes / 2 * store::kMarkCellBytes;
+  TRY(freeze(image, {cells.volume, cells.offset, half}));
+  return freeze(image, {cells.volume, cells.offset + half, cells.length - half});
+}
+
 void View::go_back(OlderContent older) {
   patches_ = std::move(older.patches);
   kept_files_ = std::move(older.files);
@@ -227,7 +241,7 @@ Status View::mend(store::Image& image, const Extent& extent, ByteView data, Reco
     const store::Change change = store::Change{extent, data}.slice(gap.offset, gap.end());
     Mended mended(image, change);
     const Extent cells = store::whole_cells(gap);
-    TRY(recorder.before_mend(hold_->lsn(), mended, {&cells, 1}));
+    TRY(recorder.before_repair(hold_->lsn(), mended, {&cells, 1}));
     TRY(image.mend(gap, change.data));
   }
   return image.sync();

@@ -51,6 +51,8 @@ class View final : public store::ApplyObserver {
   Status fill_digests(store::Image& image, std::vector<store::DigestPage>& pages);
   Status write(store::Image& image, const Extent& extent,
                ByteView data);  // Empty `data` stands for zeroes.
+  // No mend() of that range, by any view, shows in this one. It breaks if that cannot be kept up.
+  Status freeze(store::Image& image, const Extent& extent);
   // Moves a view that was not written to back to kept cuts. `older` must reach to its moment.
   void go_back(OlderContent older);
   Result<std::vector<Extent>> changed_since(const Hold& earlier, const Extent& within,

@@ -1,4 +1,4 @@
-// A named snapshot shows exactly its cut until its time, an order or a full disk ends it.
+// A named snapshot shows exactly its cut until its time or an order ends it.
 #include <gmock/gmock.h>
 
 #include "history/tests/rig.h"
@@ -266,8 +266,8 @@ TEST_F(Snapshots, EndsByItsTimeButNotByAClockThatJumps) {
   EXPECT_THAT(problems(), IsEmpty());
 }
 
-TEST_F(Snapshots, GivesWayOnlyOnAFullDiskAndAfterAWarning) {
-  ASSERT_OK(rig.create({"kept"}));
+TEST_F(Snapshots, AnExpendableOneGivesWayOnlyOnAFullDiskAndAfterAWarning) {
+  ASSERT_OK(rig.create({.name = "kept", .is_expendable = true}));
   rig.run_for(2s);
   ASSERT_OK(rig.catch_up());
   fake::Disk& disk = rig.machine("west-0").disk();
@@ -286,7 +286,7 @@ TEST_F(Snapshots, GivesWayOnlyOnAFullDiskAndAfterAWarning) {
 }
 
 TEST_F(Snapshots, OutlastsADiskThatAnotherProgramFillsForAWhile) {
-  ASSERT_OK(rig.create({"kept"}));
+  ASSERT_OK(rig.create({.name = "kept", .is_expendable = true}));
   rig.run_for(300ms);
   ASSERT_OK(rig.catch_up());
   rig.run_for(3s);
@@ -299,7 +299,7 @@ TEST_F(Snapshots, OutlastsADiskThatAnotherProgramFillsForAWhile) {
 }
 
 TEST_F(Snapshots, OutlastsSomeSecondsOfFullDisksUnderLoad) {
-  ASSERT_OK(rig.create({"kept"}));
+  ASSERT_OK(rig.create({.name = "kept", .is_expendable = true}));
   rig.run_for(1s);
   for (const bool is_full : {true, false}) {
     for (const char* node : {"west-0", "west-1"}) {
@@ -415,7 +415,7 @@ TEST(SnapshotInAFlood, CostsOtherDatabasesNoPoint) {
   fake::Disk& disk = rig.machine("west-0").disk();
   disk.faults().capacity = disk.bytes_used() - rig.inspect().history_bytes + 9 * kMiB / 2;
   rig.run_for(15s);
-  ASSERT_OK(rig.create({"all"}));
+  ASSERT_OK(rig.create({.name = "all", .is_expendable = true}));
   const Nanos before = rig.inspect().points.back().unix_ms() * 1ms;
   for (int round = 0; round < 24; ++round) flood();
   ASSERT_OK(rig.catch_up());

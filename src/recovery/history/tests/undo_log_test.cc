@@ -251,6 +251,50 @@ TEST(Recorder, ALongSaveCanBeInterruptedAndReadsNothingTwice) {
   EXPECT_EQ(log->spans().at(0)->content_bytes(), trim.extent.length);
 }
 
+TEST(Recorder, AnEntryThatIsDamagedAfterAPowerCutIsNotTakenForATornOne) {
+  for (const bool hits_frame : {false, true}) {
+    fake::Disk disk;
+    disk.faults().keep_chance = 0;
+    const undo::UndoFolder folder{disk, "/history"};
+    auto log = std::make_shared<undo::UndoLog>(folder, undo::Spans{}, 1);
+    undo::Recorder recorder(log, 1, kGiB, std::nullopt);
+    const Extent block{kFirst, 0, kBlockBytes};
+    MemoryImage image;
+    image.fill(block, 'a');
+    const undo::Held hold = log->hold({}, {{kFirst}, undo::Hold::Kind::kSnapshot});
+    ASSERT_OK(recorder.reach({}));
+    ASSERT_OK(disk.sync_folder("/"));
+    const std::string path = folder.layer(hold->layer());
+    const std::uint64_t entry = disk.peek(path)->size();
+    const auto record = backlog::record_ending(Lsn{1}, block);
+    ASSERT_OK(recorder.before_apply(image, {&record, 1}));
+    image.fill(block, 'b');
+    disk.power_cut();
+    disk.flip_bit(path, hits_frame ? entry : disk.peek(path)->size() - 1);
+
+    const auto found = recover(folder, {.store_id = 1, .head = record.end}, {}).value();
+    log = std::make_shared<undo::UndoLog>(folder, found.spans, found.next_layer);
+    const undo::Held again = log->hold_again(hold->layer(), hold->terms());
+    ASSERT_NE(again, nullptr);
+    const auto shown = undo::View(log, again, nullptr, {}).read(image, block);
+    EXPECT_EQ(shown ? 0 : shown.error().code, store::kBadBlock);
+  }
+}
+
+TEST(Recorder, ARepairOnAFullDiskFailsAndEndsNoHold) {
+  fake::Disk disk;
+  const auto log =
+      std::make_shared<undo::UndoLog>(undo::UndoFolder{disk, "/history"}, undo::Spans{}, 1);
+  undo::Recorder recorder(log, 1, kGiB, std::nullopt);
+  const undo::Held hold = log->hold({}, {{kFirst}, undo::Hold::Kind::kSnapshot});
+  ASSERT_OK(recorder.reach({}));
+  disk.faults().capacity = disk.bytes_used();
+  MemoryImage image;
+  undo::View view(log, log->hold_like(*hold, {{kFirst}}), nullptr, {});
+  EXPECT_FALSE(view.mend(image, {kFirst, 0, kBlockBytes}, Bytes(kBlockBytes, 'x'), recorder));
+  EXPECT_OK(hold->health());
+}
+
 TEST(View, FindsItsDataInStepsOfBoundedWork) {
   constexpr std::uint64_t kSize = 200 * kMiB;
   struct Sparse final : store::Image {

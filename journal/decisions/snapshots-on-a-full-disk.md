@@ -1,0 +1,33 @@
+# What gives way on a full disk
+
+## The problem
+
+A snapshot [ended when its old content filled the disk](../bugs/full-disk-ends-a-snapshot.md). It is to last its time instead, yet neither clients' writes nor a promotion may wait for it.
+
+## Options
+
+Only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Never end one, and let the applier run into the full disk | A promotion has committed cuts to apply, and no room for what they replace. So it would end the snapshot just when that matters most. Deleting one needs room for an index too. |
+| End it on one copy while the other has room | The snapshot then rests on one disk, which fills next. Expendable ones still do this. |
+| Stop by the loop's measure of free space | It is 250 ms old, which is more than a small disk has left. |
+| **The recorder refuses to save below a floor** | Chosen. The applier then waits as it does on any full disk, and the leader, the source and `status` already know that state. |
+
+The floor is one journal, and one more for each shard of the node that keeps such a snapshot. With one shard, that is where a snapshot used to end.
+It holds only while the copy is fed, so a promotion spends it on what the journals hold. It costs one `statvfs` for each sync of old content.
+
+A first test hung: a snapshot could not be read while a staged commit waited for space, since its reads queued behind that step. That was harmless while the wait ended
+the snapshot. Only a view of the very end of what is staged has to wait now.
+
+## Where both cannot hold
+
+At a source, a write must either save what it replaces or end the snapshot. There is no replication to wait in its place, so the write wins.
+The oldest snapshot ends once a shard that serves has wanted space for a second, with its journal half full. All points and expendable snapshots go before it.
+The same holds for an heir, and for a promotion that goes back. A large trim or a staged backlog can make a promotion need more than the floor.
+
+## Who may give way
+
+Points do, and the lists that `--keep-changes` leaves, whose loss costs only a full backup. `tidemark-backup` marks its snapshots with `--expendable`.
+Going by their names was rejected, since anyone may begin a name with `backup-`.
