@@ -173,6 +173,14 @@ TEST_P(SnapshotOnAFullDisk, ReplicationGoesOnWithTheSpaceThatTheStatusAsksFor) {
   expect_kept();
 }
 
+TEST_P(SnapshotOnAFullDisk, ASwitchoverIsRefusedBeforeItStopsAnyWrite) {
+  const Nanos began = rig.world().now();
+  EXPECT_FALSE(rig.switch_over("west"));
+  EXPECT_LT(rig.world().now() - began, 5s);
+  EXPECT_TRUE(rig.fresh_status("east").is_serving);
+  expect_kept();
+}
+
 TEST_P(SnapshotOnAFullDisk, APromotionKeepsItAndOnlyClientsWritesEndIt) {
   rig.traffic().stop();
   ASSERT_OK(rig.promote("west"));

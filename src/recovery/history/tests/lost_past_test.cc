@@ -11,6 +11,12 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::Not;
 
+config::Config one_shard() {
+  config::Config config = simulator::config_of({.shards = 1});
+  config.history = with_history().history;
+  return config;
+}
+
 class LostPast : public testing::Test {
  protected:
   void SetUp() override {
@@ -37,7 +43,7 @@ class LostPast : public testing::Test {
     rig.run_for(5s);
   }
 
-  Rig rig{1, with_history()};
+  Rig rig{1, one_shard()};
 };
 
 TEST_F(LostPast, APlanNamesPointsThatNoCopyWhichStaysHas) {
