@@ -1,6 +1,9 @@
 // A point that is listed can be promoted, and is what its drill showed.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
+#include "env/whole_file.h"
 #include "history/tests/rig.h"
 #include "inspect/moment.h"
 #include "inspect/timetable.h"
@@ -29,6 +32,14 @@ class Points : public testing::Test {
     admin::Desk desk = rig().desk();
     ASSERT_OK(rig().hosts().reload(desk));
     rig().run_for(3s);
+  }
+  // A file takes the place of the folder of overlays.
+  void keep_from_regaining(const std::string& node) {
+    for (const std::string& shard : std::views::keys(rig().config().shards)) {
+      const std::string path = simulator::folder_of(shard) + "/history/regained";
+      std::ignore = rig().machine(node).disk().remove(path);
+      ASSERT_OK(env::replace_file(rig().machine(node).disk(), path, ""));
+    }
   }
   void add_volume(std::uint64_t size) {
     reload([&](auto& file) { file.shards.at("s0").volumes.push_back({"new", size, "new"}); });
@@ -151,6 +162,7 @@ TEST_F(UnevenPoints, ATimeThatOnlyASlowCopyListedKeepsItsPoint) {
 }
 
 TEST_F(UnevenPoints, ANumberNamesItsPointOrNoneThoughTheCopiesAreAwayInTurn) {
+  keep_from_regaining("west-0");
   const auto points = list_without("west-0");
   lose("west-1");
   int refused = 0;
@@ -210,6 +222,7 @@ TEST(Timetable, RefusesANumberThatTwoEpochsHave) {
 
 TEST_F(Points, NoEarlierOneIsTakenForOneThatASilentNodeMayHold) {
   ASSERT_NO_FATAL_FAILURE(start());
+  keep_from_regaining("west-0");
   rig().machine("west-0").kill();
   rig().run_for(6s);
   const proto::Point wanted = newest();
