@@ -173,10 +173,10 @@ TEST_P(SnapshotOnAFullDisk, ReplicationGoesOnWithTheSpaceThatTheStatusAsksFor) {
   expect_kept();
 }
 
-TEST_P(SnapshotOnAFullDisk, ASwitchoverIsRefusedBeforeItStopsAnyWrite) {
-  const Nanos began = rig.world().now();
-  EXPECT_FALSE(rig.switch_over("west"));
-  EXPECT_LT(rig.world().now() - began, 5s);
+TEST_P(SnapshotOnAFullDisk, ASwitchoverWaitsBeforeItStopsAnyWrite) {
+  rig.console("west").begin_switchover();
+  rig.run_for(5s);
+  EXPECT_TRUE(rig.console("west").is_busy());
   EXPECT_TRUE(rig.fresh_status("east").is_serving);
   expect_kept();
 }
