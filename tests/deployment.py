@@ -18,6 +18,7 @@ from pathlib import Path
 import nbd
 
 from harness import BIN, run, wait_until
+from harness.client import Client
 from harness.programs import Finished, words
 from harness.settling import wait_until_settled
 
@@ -113,9 +114,7 @@ class Deployment:
 
     def connect(self, site: str, volume: str) -> nbd.NBD:
         exports = self.tidemark("exports", site=site).stdout.splitlines()
-        handle = nbd.NBD()
-        handle.connect_uri(dict(line.split(" ", 1) for line in exports)[volume])
-        return handle
+        return Client(dict(line.split(" ", 1) for line in exports)[volume])
 
     def tidemark(self, *arguments: object, check: bool = True, **options: object) -> Finished:
         return run(self.command_program, *arguments, check=check, config=self.config, **options)

@@ -6,6 +6,7 @@ from datetime import datetime, timezone
 import nbd
 
 from harness import BIN, run, wait_until
+from harness.client import Client
 
 
 def start_drill(lab, **options):
@@ -21,9 +22,7 @@ def check_drill(lab, **options):
 
 
 def connect(uri):
-    handle = nbd.NBD()
-    handle.connect_uri(uri)
-    return handle
+    return Client(uri)
 
 
 def write_and_replicate(lab, data, offset=0, volume="db000.data"):

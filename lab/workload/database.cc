@@ -80,9 +80,10 @@ std::vector<Database> plan_databases(const Exports& exports, const LoadOptions& 
 }
 
 Layout::Layout(const Database& database, std::uint64_t log_bytes, std::uint64_t data_bytes,
-               const LoadOptions& options)
+               const LoadOptions& options, std::uint64_t max_write_bytes)
     : cursors_(database.cursors),
       log_sectors_(log_bytes / kSector),
+      max_write_sectors_(max_write_bytes / kSector),
       page_sectors_(options.mix.page_sectors),
       bulk_share_(options.mix.bulk_share),
       overwrite_(options.overwrite) {
@@ -110,7 +111,8 @@ Extent Layout::next_log(Random& random, bool may_rewrite_tail) {
 Extent Layout::next_page(Random& random) {
   if (bulk_share_ > 0 && chance(random, bulk_share_)) {
     const auto sectors = std::min<std::uint64_t>(
-        std::uniform_int_distribution(kLeastBulkSectors, kMaxWriteSectors)(random), data_sectors_);
+        std::uniform_int_distribution(kLeastBulkSectors, kMaxWriteSectors)(random),
+        std::min(data_sectors_, max_write_sectors_));
     const std::uint64_t pages = (data_sectors_ - sectors) / page_sectors_ + 1;
     return {data_start_ + random() % pages * page_sectors_, static_cast<unsigned>(sectors)};
   }

@@ -43,7 +43,7 @@ class Layout {
  public:
   Layout() = default;
   Layout(const Database& database, std::uint64_t log_bytes, std::uint64_t data_bytes,
-         const LoadOptions& options);
+         const LoadOptions& options, std::uint64_t max_write_bytes = UINT64_MAX);
 
   Extent next_log(Random& random, bool may_rewrite_tail = false);
   Extent next_page(Random& random);
@@ -57,6 +57,7 @@ class Layout {
   std::uint64_t log_sectors_ = 0;
   std::uint64_t data_start_ = 0;
   std::uint64_t data_sectors_ = 0;
+  std::uint64_t max_write_sectors_ = 0;
   unsigned page_sectors_ = 0;
   double bulk_share_ = 0;
   bool overwrite_ = false;

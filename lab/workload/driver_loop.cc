@@ -67,8 +67,9 @@ Status Driver::connect() {
     if (volume.link.size() < kLeastVolumeSize) return fail("volume {} is under 1 MiB", name);
   }
   for (Engine& engine : engines_) {
-    engine.layout =
-        Layout(engine.database, engine.log->link.size(), engine.data->link.size(), options_);
+    const std::int64_t most = nbd_get_block_size(engine.data->link.handle(), LIBNBD_SIZE_MAXIMUM);
+    engine.layout = Layout(engine.database, engine.log->link.size(), engine.data->link.size(),
+                           options_, most > 0 ? most : UINT64_MAX);
   }
   return {};
 }

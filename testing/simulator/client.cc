@@ -12,9 +12,6 @@ constexpr fake::Delay kPollInterval{1ms, 40ms};
 constexpr Nanos kLongestWait = 1s;
 constexpr Nanos kWaitForMending = 5s;  // Of a read of a bad block, while none is mended.
 constexpr Nanos kRecoveryTime = 4s;    // After a fault in the site, such as a lost neighbour.
-// A write that is too large for a quarter of the journal may be torn, at a multiple of the piece.
-constexpr std::uint64_t kMostUntornBytes = 252 * kKiB;
-constexpr std::uint64_t kTornPieceBytes = 2 * kKiB;
 constexpr std::uint64_t kMostUnlentBytes = 254 * kKiB;
 
 Place block_at(const Part& part, std::uint64_t offset_in_image) {
@@ -25,12 +22,13 @@ Place block_at(const Part& part, std::uint64_t offset_in_image) {
 
 std::uint64_t end_of(const Place& place) { return place.offset + place.length; }
 
-// A long one that is not aligned may go on as its first sector, its last, and the rest:
-// docs/nbd.md.
+// A long one that is not aligned goes on as its first sector, its last, and the rest.
 std::vector<Place> pieces_of_zeroing(const Place& all) {
   using nbd::kSectorBytes;
-  if (all.length <= nbd::kMostBytesInOneGo || (all.offset | all.length) % kSectorBytes == 0)
+  if (nbd::bytes_to_write_for_zeroes(all.offset, all.length) != 0 ||
+      (all.offset | all.length) % kSectorBytes == 0) {
     return {all};
+  }
   const std::uint64_t second = (all.offset / kSectorBytes + 1) * kSectorBytes;
   const std::uint64_t last = (end_of(all) - 1) / kSectorBytes * kSectorBytes;
   return {{all.volume, all.offset, second - all.offset},
@@ -63,6 +61,7 @@ class Client::Wire final : public nbd::Export {
   void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
     client_.send_zero({volume_, offset, length}, fua, std::bind_front(std::move(done), Status{}));
   }
+  void as_one(Callback<> changes) override { client_.send_as_one(volume_, std::move(changes)); }
   void flush(Callback<Status> done) override {
     client_.flush(std::bind_front(std::move(done), Status{}));
   }
@@ -312,8 +311,14 @@ void Client::write(Place place, bool fua, Callback<> done) {
 
 void Client::write_bytes(Place place, const Bytes& data, bool fua, Callback<> done) {
   if (!is_ready()) return;
-  widening_.emplace_back(Place{place.volume, place.offset, data.size()}, data);
-  fronts_[place.volume]->write(place.offset, data, fua, when_changed(std::move(done)));
+  // As qemu does, it sends no more in one request than the export takes.
+  const std::uint64_t most = exports_[place.volume]->max_write_bytes();
+  const auto one_done = join((data.size() + most - 1) / most, when_changed(std::move(done)));
+  for (std::uint64_t at = 0; at < data.size() && is_ready(); at += most) {
+    const ByteView piece = ByteView(data).substr(at, most);
+    widening_.emplace_back(Place{place.volume, place.offset + at, piece.size()}, Bytes(piece));
+    fronts_[place.volume]->write(place.offset + at, piece, fua, one_done);
+  }
 }
 
 void Client::check_widening(Place place, ByteView data) {
@@ -336,11 +341,8 @@ void Client::check_widening(Place place, ByteView data) {
 void Client::send_write(Place place, ByteView data, bool fua, Callback<> done) {
   if (!is_ready()) return;
   check_widening(place, data);
-  const std::uint64_t piece = data.size() > kMostUntornBytes ? kTornPieceBytes : data.size();
-  const std::uint64_t offset = in_image(place);
-  for (std::uint64_t at = 0; at < data.size(); at += piece) {
-    history_->send(offset + at, data.substr(at, piece), oracle_.now());
-  }
+  if (gathered_) return gathered_->push_back({place, Bytes(data), fua, std::move(done)});
+  history_->send(in_image(place), data, oracle_.now());
   Callback<Status> answered = on_changed(history_->head(), std::move(done));
   nbd::Export& volume = *exports_[place.volume];
   if (data.size() <= kMostUnlentBytes)
@@ -364,9 +366,32 @@ void Client::send_zero(Place place, bool fua, Callback<> done) {
   if (!is_ready()) return;
   const Bytes zeroes(place.length, '\0');
   check_widening(place, zeroes);
+  if (gathered_) return gathered_->push_back({place, {}, fua, std::move(done)});
   history_->send(in_image(place), zeroes, oracle_.now());
   exports_[place.volume]->zero(place.offset, place.length, fua,
                                on_changed(history_->head(), std::move(done)));
+}
+
+// The history has them as one change, so an image with only some of them is wrong.
+void Client::send_as_one(std::size_t volume, Callback<> changes) {
+  gathered_.emplace();
+  changes();
+  std::vector<Change> pieces = *std::exchange(gathered_, std::nullopt);
+  if (pieces.empty()) return;
+  Bytes whole;
+  for (const Change& piece : pieces) {
+    whole.append(piece.data).append(piece.place.length - piece.data.size(), '\0');
+  }
+  history_->send(in_image(pieces.front().place), whole, oracle_.now());
+  const History::Prefix prefix = history_->head();
+  const std::shared_ptr<nbd::Export> to = exports_[volume];
+  to->as_one([&] {
+    for (auto& [place, data, fua, done] : pieces) {
+      Callback<Status> answered = on_changed(prefix, std::move(done));
+      data.empty() ? to->zero(place.offset, place.length, fua, std::move(answered))
+                   : to->write(place.offset, data, fua, std::move(answered));
+    }
+  });
 }
 
 void Client::flush(Callback<> done) {

@@ -55,10 +55,12 @@ class Client {
     std::optional<Place> read;
   };
 
-  // As it was given to the widener.
+  // As it was given to the widener, or came from it.
   struct Change {
     Place place;
     Bytes data;  // Empty for zeroes.
+    bool fua = false;
+    Callback<> done;
   };
 
   void poll();
@@ -77,9 +79,10 @@ class Client {
   Callback<Status> on_changed(History::Prefix prefix, Callback<> done);
   // What the widener passes on must be one whole change, in its turn, and alter no other byte.
   void check_widening(Place place, ByteView data);
-  // These three take what the widener passes on.
+  // These four take what the widener passes on.
   void send_write(Place place, ByteView data, bool fua, Callback<> done);
   void send_zero(Place place, bool fua, Callback<> done);
+  void send_as_one(std::size_t volume, Callback<> changes);
   void send_read(Place place, Callback<Result<Bytes>> done);
   // Wraps the handler of a successful answer.
   template <typename T, typename Then>
@@ -105,6 +108,7 @@ class Client {
   std::vector<std::shared_ptr<nbd::Export>> fronts_;  // As a session puts them before those.
   History* history_ = nullptr;                        // Once the part has been read.
   std::list<Change> widening_;                        // Oldest first.
+  std::optional<std::vector<Change>> gathered_;       // Inside send_as_one().
   bool widens_ = true;
   bool is_broken_ = false;
   bool has_met_bad_block_ = false;

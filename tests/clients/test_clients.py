@@ -145,10 +145,12 @@ def test_connections_to_one_export_see_and_flush_each_others_writes(lab):
     assert lab.connect("east", DATA).pread(800 * KIB, 0) == b"".join(blocks)
 
 
-def test_largest_writes_pass_through_the_smallest_journal(lab):
-    lab.up(journal_size="1MiB")
+@pytest.mark.parametrize("journal_size", ["128MiB", "256MiB"])
+def test_largest_writes_pass_through_the_default_journal_and_half_of_it(lab, journal_size):
+    lab.up(hosts=1, journal_size=journal_size)
     first, second = os.urandom(32 * MIB), os.urandom(32 * MIB)
     volume = lab.connect("east", DATA)
+    assert volume.get_block_size(nbd.SIZE_MAXIMUM) == 32 * MIB
     volume.pwrite(first, 1)
     volume.pwrite(second, 16 * MIB + 1, nbd.CMD_FLAG_FUA)
     assert volume.pread(32 * MIB, 1) == first[:16 * MIB] + second[:16 * MIB]
@@ -156,6 +158,22 @@ def test_largest_writes_pass_through_the_smallest_journal(lab):
     volume = lab.connect("west", DATA)
     assert volume.pread(16 * MIB, 1) + volume.pread(32 * MIB, 16 * MIB + 1) == (
         first[:16 * MIB] + second)
+
+
+def test_the_smallest_journal_refuses_a_longer_write_cleanly_and_qemu_heeds_that(lab):
+    lab.up(hosts=1, journal_size="1MiB")
+    uri, volume = lab.exports("east")[DATA], nbd.NBD()
+    volume.set_strict_mode(0)
+    volume.connect_uri(uri)
+    assert volume.get_block_size(nbd.SIZE_MAXIMUM) == 256 * KIB
+    volume.pwrite(b"a" * 256 * KIB, 1)
+    for length in 256 * KIB + 1, 32 * MIB:
+        with pytest.raises(nbd.Error, match="EINVAL"):
+            volume.pwrite(b"b" * length, 0)
+    assert volume.pread(MIB, 1) == (b"a" * 256 * KIB).ljust(MIB, b"\0")
+    run("qemu-io", "-f", "raw", "-c", "write -P 7 1 32M", uri)
+    fail_over(lab)
+    assert lab.connect("west", DATA).pread(32 * MIB, 1) == b"\7" * 32 * MIB
 
 
 def test_volume_of_nearly_16_tib_stays_sparse(lab):

@@ -12,6 +12,7 @@ from typing import Any
 
 import nbd
 
+from .client import Client
 from .programs import BIN, Finished, run, wait_until, words
 from .settling import wait_until_settled
 
@@ -138,9 +139,7 @@ class Lab:
         return dict(line.split(" ", 1) for line in lines)
 
     def connect(self, site: str, volume: str) -> nbd.NBD:
-        handle = nbd.NBD()
-        handle.connect_uri(self.exports(site)[volume])
-        return handle
+        return Client(self.exports(site)[volume])
 
     def promote(self, site: str = "west", check: bool = True, **options: object) -> Finished:
         return self.tidemark("promote", check=check, site=site, yes=True, **options)

@@ -4,10 +4,10 @@ from contextlib import closing
 from pathlib import Path
 from tempfile import mkdtemp
 
-from drills import connect, start_drill
+from drills import connect
 from expected import may_show, promise, shows
 from guest import Guest
-from harness import BIN, Lab, wait_until
+from harness import BIN, Lab
 from harness.programs import words
 from mail_host import map_from_outside
 from steps import BLOCK, MAIL, MIB, edit, small_lab, start_with_port
@@ -33,20 +33,6 @@ def test_a_probe_of_a_mapped_device_leaves_the_engine_connected(lab: Lab) -> Non
     device.pread(BLOCK, 0)
     with promise():
         engine.pwrite(MAIL, 0)
-
-
-@may_show("K25: a cut tears a large write that waits for a full disk.")
-def test_no_cut_tears_a_write_that_waits_for_a_full_disk(lab: Lab) -> None:
-    small_lab(lab, hosts=1, standby_nodes=1, volume_size="64MiB", disk_size="400MiB")
-    lab.wait_until_replicated()
-    lab.fill("east-0")
-    lab.spawn("writer", "qemu-io", "-f", "raw", "-c", "write 0 32M",
-              lab.exports("east")["db000.data"])
-    wait_until(lambda: "disk is full" in str(lab.status("east")["problems"]), "the write to wait")
-    lab.wait_until_replicated()
-    image = connect(start_drill(lab)["db000.data"])
-    with promise():
-        assert image.pread(1, 0) == image.pread(1, 32 * MIB - 1)
 
 
 @may_show("K44: a connection that ends within the freeze of a growth gives errors, not a pause.")

@@ -8,7 +8,6 @@
 
 #include "base/rules.h"
 #include "cut/gate.h"
-#include "cut/parted_requests.h"
 
 namespace tidemark::takeover {
 
@@ -23,21 +22,9 @@ class SwitchedGate final : public cut::Gate {
     gate_ = std::move(gate);
     gate_->raise_number(number_);
   }
-  void leave() {
-    gate_.reset();
-    parted_.withdraw_before(Lsn{UINT64_MAX});
-  }
+  void leave() { gate_.reset(); }
 
-  // As in cut::PartedRequests. Every complete cut goes in by add(), and counts once it is taken.
-  void note_part(Lsn begin, Lsn end, bool is_last) {
-    if (!is_last) parted_.forget_before(*first_undecided());
-    parted_.note_part(begin, end, is_last);
-  }
-  void end_parts() { parted_.end_parts(); }
-  void add(const cut::CompleteCut& cut) { parted_.add(cut); }
-  std::optional<cut::CompleteCut> take() { return parted_.take(answerable_()); }
-
-  // Names a write of several records, right after they are appended.
+  // Names a request of several records, right after they are appended.
   void keep_whole(Lsn begin, Lsn end) {
     while (!writes_.empty() && writes_.front().end <= answerable_()) writes_.pop_front();
     writes_.push_back({begin, end});
@@ -58,11 +45,10 @@ class SwitchedGate final : public cut::Gate {
   std::optional<Lsn> first_undecided() const override {
     const std::optional<Lsn> marked = gate_ ? gate_->first_undecided() : std::nullopt;
     const Lsn most = answerable();
-    return std::min({most, marked.value_or(most), parted_.first_waiting().value_or(most)});
+    return std::min(most, marked.value_or(most));
   }
   void withdraw_before(Lsn lsn) override {
     if (gate_) gate_->withdraw_before(lsn);
-    parted_.withdraw_before(lsn);
   }
   void raise_number(std::uint64_t number) override {
     number_ = std::max(number_, number);
@@ -77,7 +63,6 @@ class SwitchedGate final : public cut::Gate {
 
   std::function<Lsn()> answerable_;
   std::deque<Write> writes_;  // Those that were not yet answerable when the last was added.
-  cut::PartedRequests parted_;
   std::unique_ptr<cut::Gate> gate_;
   std::uint64_t number_ = 0;
 };

@@ -16,8 +16,10 @@
 
 namespace tidemark::nbd {
 
-// The largest read or write, as advertised. Trim and write-zeroes may be any size.
+// The largest read or write of any export. Trim and write-zeroes may be any size.
 inline constexpr std::uint32_t kMaxPayloadBytes = 32 * kMiB;
+// As an Error::code: the request gets no answer, and its connection is closed.
+inline constexpr int kNoAnswer = -1;
 
 struct Run {
   std::uint64_t length = 0;
@@ -40,6 +42,10 @@ class Export {
   virtual ~Export() = default;
   virtual std::uint64_t size() const = 0;
   virtual bool read_only() const = 0;
+  // As advertised: at least 256 KiB. A write that was widened to whole sectors may be one longer.
+  virtual std::uint32_t max_write_bytes() const { return kMaxPayloadBytes; }
+  // Whether its client is a mapped device, which is connected whether anybody uses it or not.
+  virtual bool is_for_a_device() const { return false; }
   virtual void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) = 0;
   // `data` need only last for the call.
   virtual void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) = 0;

@@ -120,9 +120,9 @@ void Handshake::info(Unpacker data) {
   std::shared_ptr<Export> volume = open(name);
   if (!volume) return;
   reply(OptionReply::kInfo, Packed(Info::kExport, volume->size(), flags_of(name, *volume)).view());
-  reply(
-      OptionReply::kInfo,
-      Packed(Info::kBlockSize, kMinimumBlockBytes, kPreferredBlockBytes, kMaxPayloadBytes).view());
+  reply(OptionReply::kInfo, Packed(Info::kBlockSize, kMinimumBlockBytes, kPreferredBlockBytes,
+                                   volume->max_write_bytes())
+                                .view());
   if (wants_name) reply(OptionReply::kInfo, Packed(Info::kName) + name);
   reply(OptionReply::kAck);
   if (option_ == Option::kGo) choose(name, std::move(volume));

@@ -39,6 +39,7 @@ class Widener::Front final : public Export {
 
   std::uint64_t size() const override { return volume_->size(); }
   bool read_only() const override { return volume_->read_only(); }
+  std::uint32_t max_write_bytes() const override { return volume_->max_write_bytes(); }
   void flush(Callback<Status> done) override { volume_->flush(std::move(done)); }
 
   void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {

@@ -18,10 +18,10 @@ inline constexpr std::uint64_t kSectorBytes = 512;  // Every export's size is a 
 // A larger write is lent. It is more than the scratch buffer of a session holds.
 inline constexpr std::size_t kMostBytesInOneGo = 1 * kMiB;
 
-// An unaligned trim or zeroing up to that size becomes one write. This gives the memory that it
-// then takes, or zero.
+// A short unaligned trim or zeroing becomes one write, which every export takes. This gives the
+// memory that it then takes, or zero.
 constexpr std::uint64_t bytes_to_write_for_zeroes(std::uint64_t offset, std::uint64_t length) {
-  return (offset | length) % kSectorBytes != 0 && length <= kMostBytesInOneGo ? length : 0;
+  return (offset | length) % kSectorBytes != 0 && length <= 128 * kKiB ? length : 0;
 }
 
 // Make it with make_shared.

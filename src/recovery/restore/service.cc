@@ -275,8 +275,12 @@ ship::VolumeSizes Service::Session::sizes() const {
 
 void Service::Session::write(const Extent& extent, ByteView data, Callback<Status> done) const {
   nbd::Export& volume = *exports.at(extent.volume);
-  data.empty() ? volume.zero(extent.offset, extent.length, false, std::move(done))
-               : volume.write(extent.offset, data, false, std::move(done));
+  if (data.empty()) return volume.zero(extent.offset, extent.length, false, std::move(done));
+  const std::uint64_t most = volume.max_write_bytes();
+  const auto one_done = join((data.size() + most - 1) / most, std::move(done));
+  for (std::uint64_t at = 0; at < data.size(); at += most) {
+    volume.write(extent.offset + at, data.substr(at, most), false, one_done);
+  }
 }
 
 void Service::receive(Session& session, const proto::Begin& order) {

@@ -14,6 +14,7 @@ class ForwardingExport : public nbd::Export {
 
   std::uint64_t size() const override { return inner_->size(); }
   bool read_only() const override { return inner_->read_only(); }
+  std::uint32_t max_write_bytes() const override { return inner_->max_write_bytes(); }
   void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
     inner_->read(offset, length, std::move(done));
   }

@@ -1,9 +1,12 @@
 #include "source/frontend.h"
 
 #include <algorithm>
+#include <cerrno>
 
+#include "base/check.h"
 #include "base/rules.h"
 #include "nbd/runs.h"
+#include "nbd/widener.h"
 #include "source/exports.h"
 #include "store/block.h"
 
@@ -20,14 +23,19 @@ bool overlap(const Extent& a, const Extent& b) {
   return a.volume == b.volume && a.offset < b.end() && b.offset < a.end();
 }
 
-// The share of a write that goes with one record of its first part, so that all of it is checked
-// before any is journaled. Shares overlap by a cell.
-Status check_share(const Extent& extent, ByteView data, std::uint64_t part_bytes,
-                   std::uint64_t record) {
-  const std::uint64_t share = store::kMaxRecordPayload * (1 + (data.size() - 1) / part_bytes);
-  const std::uint64_t at = std::min(record * share, data.size());
+// A quarter of the journal's file. The backlog keeps about half of the journal free.
+std::uint32_t max_write_bytes_of(const store::Store& store) {
+  const std::uint64_t blocks = (store.capacity() / 4 + store::kBlockBytes - 1) / store::kBlockBytes;
+  return std::min<std::uint64_t>(blocks * store::kBlockBytes, nbd::kMaxPayloadBytes);
+}
+
+std::uint64_t records_for(ByteView data) { return 1 + data.size() / store::kMaxRecordPayload; }
+
+// The share of a write that goes with one record. Shares overlap by a cell.
+Status check_share(const Extent& extent, ByteView data, std::uint64_t record) {
+  const std::uint64_t at = record * store::kMaxRecordPayload;
   return check_clients_data(extent.volume, extent.offset + at,
-                            data.substr(at, share + store::kMarkCellBytes));
+                            data.substr(at, store::kMaxRecordPayload + store::kMarkCellBytes));
 }
 
 }  // namespace
@@ -77,10 +85,12 @@ class Frontend::Volume : public nbd::Export {
       : frontend_(std::move(frontend)),
         id_(id),
         size_(size),
+        max_write_bytes_(max_write_bytes_of(*frontend_->store_)),
         withdrawals_(frontend_->withdrawals_[id]) {}
 
   std::uint64_t size() const override { return size_; }
   bool read_only() const override { return false; }
+  std::uint32_t max_write_bytes() const override { return max_write_bytes_; }
 
   void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
     if (is_withdrawn()) return done(withdrawn());
@@ -141,6 +151,7 @@ class Frontend::Volume : public nbd::Export {
   std::shared_ptr<Frontend> frontend_;
   VolumeId id_;
   std::uint64_t size_;
+  std::uint32_t max_write_bytes_;
   const std::uint64_t& withdrawals_;
   std::uint64_t opened_after_ = withdrawals_;
 };
@@ -151,9 +162,6 @@ std::shared_ptr<nbd::Export> Frontend::open(VolumeId volume) {
 
 void Frontend::withdraw(VolumeId volume) {
   ++withdrawals_[volume];
-  if (gate_ != nullptr && !blocked_.empty() && blocked_.front().change.extent.volume == volume) {
-    gate_->end_parts();
-  }
   std::vector<Callback<Status>> refused;
   for (Blocked& blocked : std::exchange(blocked_, {})) {
     if (blocked.change.extent.volume == volume) {
@@ -169,6 +177,9 @@ void Frontend::withdraw(VolumeId volume) {
 void Frontend::change(Change change) {
   if (store_ == nullptr) return change.done(std::unexpected(closed_because_));
   if (change.extent.length == 0) return change.done({});
+  if (change.data.size() > max_write_bytes_of(*store_) + nbd::kSectorBytes) {
+    return change.done(std::unexpected(Error{"the write is too long for the journal", EINVAL}));
+  }
   if (blocked_.empty() && !is_gathering_ && try_append(change)) return;
   if (change.is_lent) return blocked_.push_back({std::move(change), nullptr});
   auto copy = std::make_unique<Bytes>(change.data);
@@ -188,64 +199,82 @@ void Frontend::as_one(Callback<> changes) {
 }
 
 void Frontend::append_blocked() {
-  while (!blocked_.empty() && try_append(blocked_.front().change)) {
-    auto readers = std::move(blocked_.front().readers);
-    blocked_.pop_front();
+  while (!blocked_.empty()) {
+    std::size_t taken = try_append_first_request();
+    if (taken == 0) return;
+    std::vector<Callback<Status>> readers;
+    for (; taken > 0; --taken) {
+      std::ranges::move(blocked_.front().readers, std::back_inserter(readers));
+      blocked_.pop_front();
+    }
     for (Callback<Status>& read : readers) {
       read(store_ != nullptr ? Status{} : std::unexpected(closed_because_));
     }
   }
 }
 
+// Gives how many of the blocked changes it has taken: all of that request's, or none.
+std::size_t Frontend::try_append_first_request() {
+  if (!blocked_.front().change.has_sequel) return try_append(blocked_.front().change) ? 1 : 0;
+  std::size_t count = 0;
+  std::uint64_t bytes = 0;
+  std::uint64_t records = 0;
+  for (bool has_more = true; has_more; ++count) {
+    const Change& change = blocked_[count].change;
+    bytes += change.data.size();
+    records += records_for(change.data);
+    has_more = change.has_sequel;
+  }
+  if (!store_->has_room(bytes, records)) return 0;
+  // One ticket does for all: to ask again could mark a cut between them.
+  const std::optional<cut::Ticket> ticket = sequence();
+  const Lsn begin = store_->head();
+  for (std::size_t at = 0; at < count; ++at) {
+    const bool is_prepared = prepare(blocked_[at].change);
+    CHECK(is_prepared);  // None of them is lent.
+    append(blocked_[at].change, ticket);
+  }
+  if (gate_ != nullptr) gate_->keep_whole(begin, store_->head());
+  return count;
+}
+
 bool Frontend::try_append(Change& change) {
-  // A write goes in whole, unless it is too large for the journal. Its parts are then whole blocks,
-  // and no other change comes between them.
-  const std::uint64_t most = store_->capacity() / 4 / store::kBlockBytes * store::kBlockBytes;
-  const bool is_zero = change.data.empty();
-  do {
-    const ByteView part = change.data.substr(0, most);
-    if (!store_->has_room(part.size(), 1 + part.size() / store::kMaxRecordPayload)) {
-      // The rest may wait for hours, and the group's cuts must not.
-      if (gate_ != nullptr && store_->space_wanted() != 0) gate_->end_parts();
-      return false;
+  if (!store_->has_room(change.data.size(), records_for(change.data))) return false;
+  if (change.is_lent) {
+    const std::uint64_t record = change.has_begun ? store_->prepared_records() : 0;
+    if (Status clean = check_share(change.extent, change.data, record); !clean) {
+      store_->drop_prepared();
+      change.done(std::move(clean));
+      return true;
     }
-    if (change.is_lent && change.data.size() == change.extent.length) {
-      const std::uint64_t record = change.has_begun ? store_->prepared_records() : 0;
-      if (Status clean = check_share(change.extent, change.data, part.size(), record); !clean) {
-        store_->drop_prepared();
-        change.done(std::move(clean));
-        return true;
-      }
-    }
-    if (!prepare(change, part)) return false;
-    change.data.remove_prefix(part.size());
-    const std::optional<cut::Ticket> ticket = sequence();
-    const Lsn begin = store_->head();
-    const bool has_several_records = part.size() > store::kMaxRecordPayload;
-    is_zero ? store_->append_zero(change.extent) : store_->append_prepared();
-    if (gate_ != nullptr) {
-      if (has_several_records) gate_->keep_whole(begin, store_->head());
-      gate_->note_part(begin, store_->head(), change.data.empty() && !change.has_sequel);
-    }
-    if (guard_ != nullptr) guard_->time_write();
-    pending_.push_back({store_->head(), change.extent, ticket,
-                        change.data.empty() ? std::move(change.done) : nullptr});
-  } while (!change.data.empty());
+  }
+  if (!prepare(change)) return false;
+  const std::optional<cut::Ticket> ticket = sequence();
+  const Lsn begin = store_->head();
+  append(change, ticket);
+  if (gate_ != nullptr && change.data.size() > store::kMaxRecordPayload) {
+    gate_->keep_whole(begin, store_->head());
+  }
   return true;
 }
 
-// False if more of `part` is left for a later turn.
-bool Frontend::prepare(Change& change, ByteView part) {
+// False if more of it is left for a later turn.
+bool Frontend::prepare(Change& change) {
   if (!std::exchange(change.has_begun, true)) store_->drop_prepared();
-  const std::uint64_t offset = change.extent.end() - change.data.size();
   std::uint64_t at = store_->prepared_records() * store::kMaxRecordPayload;
-  while (at < part.size()) {
-    store_->prepare_write(change.extent.volume, offset + at,
-                          part.substr(at, store::kMaxRecordPayload));
+  while (at < change.data.size()) {
+    store_->prepare_write(change.extent.volume, change.extent.offset + at,
+                          change.data.substr(at, store::kMaxRecordPayload));
     at += store::kMaxRecordPayload;
     if (change.is_lent) break;
   }
-  return at >= part.size();
+  return at >= change.data.size();
+}
+
+void Frontend::append(Change& change, std::optional<cut::Ticket> ticket) {
+  change.data.empty() ? store_->append_zero(change.extent) : store_->append_prepared();
+  if (guard_ != nullptr) guard_->time_write();
+  pending_.push_back({store_->head(), change.extent, ticket, std::move(change.done)});
 }
 
 // Whatever a read shows may be depended on, so it must be as safe as an answered write.
@@ -287,7 +316,7 @@ void Frontend::on_store_progress() {
   while (may_answer && is_due()) {
     Pending pending = std::move(pending_.front());
     pending_.pop_front();
-    if (pending.done) answer(std::move(pending));
+    answer(std::move(pending));
   }
   append_blocked();
 }
@@ -305,7 +334,6 @@ void Frontend::answer(Pending pending) {
 void Frontend::close(const Error& reason) {
   if (store_ == nullptr) return;
   store_ = nullptr;
-  if (gate_ != nullptr) gate_->end_parts();
   gate_ = nullptr;
   guard_ = nullptr;
   closed_because_ = reason;
@@ -318,9 +346,7 @@ void Frontend::close(const Error& reason) {
     for (Callback<Status>& read : blocked.readers) read(std::unexpected(reason));
   }
   for (Pending& pending : std::exchange(unleased_, {})) pending.done(std::unexpected(reason));
-  for (Pending& pending : std::exchange(pending_, {})) {
-    if (pending.done) pending.done(std::unexpected(reason));
-  }
+  for (Pending& pending : std::exchange(pending_, {})) pending.done(std::unexpected(reason));
 }
 
 }  // namespace tidemark::source

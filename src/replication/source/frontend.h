@@ -1,6 +1,6 @@
 // A source shard's reads and writes: puts each in journal order, and answers it once it is
 // durable, a takeover would find it, no other node can have the shard, and no cut holds it.
-// Loop thread only.
+// A request enters the journal whole, so no cut or crash parts it. Loop thread only.
 #pragma once
 
 #include <deque>
@@ -56,7 +56,7 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
     Lsn until{};
     Extent extent;  // Of a write; else empty.
     std::optional<cut::Ticket> ticket;
-    Callback<Status> done;  // Empty for a write of which more is to come.
+    Callback<Status> done;
     mirror::Round round{};  // Of a flush.
   };
 
@@ -64,8 +64,10 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   void change(Change change);
   void as_one(Callback<> changes);
   void append_blocked();
+  std::size_t try_append_first_request();
   bool try_append(Change& change);
-  bool prepare(Change& change, ByteView part);
+  bool prepare(Change& change);
+  void append(Change& change, std::optional<cut::Ticket> ticket);
   template <typename T>
   Callback<Result<T>> when_showable(const Extent& extent, Callback<Result<T>> done);
   void await_showable(const Extent& extent, Callback<Status> done);

@@ -210,26 +210,20 @@ takeover::Guard::Options Primary::guard_options() const {
 cut::GateEvents Primary::gate_events() {
   return {.head = [this] { return store_.head(); },
           .answerable = [this] { return gate_.answerable(); },
-          .on_complete =
-              [this](const cut::CompleteCut& cut) {
-                gate_.add(cut);
-                take_cuts();
-              },
+          .on_complete = [this](const cut::CompleteCut& cut) { take_cut(cut); },
           .on_decided = [this] { ship(); }};
 }
 
-void Primary::take_cuts() {
-  while (const auto cut = gate_.take()) {
-    const bool is_viewed = on_cut_ && on_cut_(*cut);
-    outbox_->cuts().add(*cut);
-    if (local_feed_) local_feed_->on_complete(*cut, is_viewed);
-    const rejoin::Interim& interim = site_->interim();
-    if (sender_ && interim.feeds_second_copies() && !interim.awaits_rejoin() &&
-        sender_->status().committed_cut != 0) {
-      site_->note_commit_at_standby();
-    }
-    ship();
+void Primary::take_cut(const cut::CompleteCut& cut) {
+  const bool is_viewed = on_cut_ && on_cut_(cut);
+  outbox_->cuts().add(cut);
+  if (local_feed_) local_feed_->on_complete(cut, is_viewed);
+  const rejoin::Interim& interim = site_->interim();
+  if (sender_ && interim.feeds_second_copies() && !interim.awaits_rejoin() &&
+      sender_->status().committed_cut != 0) {
+    site_->note_commit_at_standby();
   }
+  ship();
 }
 
 void Primary::ship() {
@@ -339,7 +333,6 @@ void Primary::on_answerable() {
     start_check_->tell(guard_->is_mirrored() ? kNoteGapMirrored : 0ns);
   }
   if (frontend_) frontend_->on_store_progress();
-  take_cuts();
   if (sender_) {
     ship();
   } else if (outbox_) {

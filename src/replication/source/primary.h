@@ -101,7 +101,7 @@ class Primary {
   void stop_sender();
   void aim_local_feed();
   bool rests_on_local_copy() const { return local_feed_ && local_feed_->aim().sends_cuts; }
-  void take_cuts();
+  void take_cut(const cut::CompleteCut& cut);
   void ship();
   void append_owed_note();
   void on_answerable();

@@ -25,30 +25,5 @@ TEST(SwitchedGate, StopsBeforeAWriteThatIsPartlyAnswerableAndNowhereElse) {
   }
 }
 
-TEST(SwitchedGate, ACutInsideAPartedRequestWaitsAndTakesInTheRest) {
-  Lsn position{200};
-  SwitchedGate gate([&] { return position; });
-  gate.note_part(Lsn{100}, Lsn{200}, false);
-  gate.add({.lsn = Lsn{100}});
-  EXPECT_EQ(gate.take()->lsn, Lsn{100});
-  gate.add({.lsn = Lsn{200}});
-  EXPECT_FALSE(gate.take());
-
-  gate.note_part(Lsn{200}, position = Lsn{300}, false);
-  EXPECT_EQ(gate.first_undecided(), Lsn{300}) << "the parts must ship, to make room for the rest";
-  gate.withdraw_before(Lsn{300});
-  gate.note_part(Lsn{300}, Lsn{400}, true);
-  gate.note_part(Lsn{400}, Lsn{500}, false);
-  EXPECT_FALSE(gate.take());
-  position = Lsn{500};
-  EXPECT_EQ(gate.first_undecided(), Lsn{400});
-  EXPECT_EQ(gate.take()->lsn, Lsn{400});
-
-  gate.add({.lsn = Lsn{500}});
-  EXPECT_FALSE(gate.take());
-  gate.end_parts();
-  EXPECT_EQ(gate.take()->lsn, Lsn{500});
-}
-
 }  // namespace
 }  // namespace tidemark::takeover

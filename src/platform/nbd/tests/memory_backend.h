@@ -16,6 +16,8 @@ class MemoryExport : public Export {
 
   std::uint64_t size() const override { return content.size(); }
   bool read_only() const override { return is_read_only; }
+  std::uint32_t max_write_bytes() const override { return longest_write; }
+  bool is_for_a_device() const override { return is_mapped; }
 
   void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
     accept(offset, length, false);
@@ -65,6 +67,8 @@ class MemoryExport : public Export {
   Bytes content;
   std::shared_ptr<Bitmap> changes;
   bool is_read_only = false;
+  std::uint32_t longest_write = kMaxPayloadBytes;
+  bool is_mapped = false;
   bool stalled = false;
   std::optional<Error> failure;
   Callback<> on_call;

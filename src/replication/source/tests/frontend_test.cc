@@ -101,64 +101,60 @@ TEST_F(FrontendTest, ALargeWriteTakesManyTurnsAndAppearsWholeAndInOrder) {
   EXPECT_TRUE(read({kData, 0, large.size()}) == "later" + large.substr(5));
 }
 
-TEST_F(FrontendTest, AWriteThatIsTooLargeForTheJournalIsPartedBetweenBlocks) {
-  options.folder = "/small";
-  start(kMiB);
-  struct Lengths : store::ApplyObserver {
-    Status before_apply(store::Image&, std::span<const store::Record> records) override {
-      for (const store::Record& record : records) seen.push_back(record.extent.length);
-      return {};
-    }
-    Status before_checkpoint(Lsn) override { return {}; }
-    std::vector<std::uint64_t> seen;
-  };
-  const auto lengths = std::make_shared<Lengths>();
-  store->add_observer(lengths, store->head());
-  frontend->open(kData)->write(0, Bytes(300 * kKiB, 'x'), false, noted("write"));
-  ASSERT_TRUE(wait_until([&] { return answers == "write "; }));
-  store->set_apply_limit(store->head());
-  ASSERT_TRUE(wait_until([&] { return store->applied() == store->head(); }));
-  ASSERT_FALSE(lengths->seen.empty());
-  for (const std::uint64_t length : lengths->seen) EXPECT_EQ(length % (4 * kKiB), 0);
+TEST_F(FrontendTest, TakesAQuarterOfTheJournalAtAnyOffsetAndNoMore) {
+  for (const std::uint64_t journal_size : {kMiB, 4 * kMiB}) {
+    options.folder = fmt::format("/{}", journal_size);
+    start(journal_size);
+    const auto volume = std::make_shared<nbd::Widener>()->in_front_of(frontend->open(kData));
+    ASSERT_EQ(volume->max_write_bytes(), journal_size / 4);
+    answers.clear();
+    volume->write(0, Bytes(journal_size / 2, 'x'), false, noted("long"));
+    EXPECT_EQ(store->head(), Lsn{});
+    volume->write(1, Bytes(journal_size / 4, 'x'), false, noted("longest"));
+    EXPECT_TRUE(wait_until([&] { return answers == "long-failed longest "; })) << answers;
+  }
 }
 
-TEST_F(FrontendTest, ACutInsideAnUnalignedZeroingOrAPartedWriteMovesToItsEnd) {
-  takeover::SwitchedGate gate([this] { return store->durable(); });
+TEST_F(FrontendTest, AnUnalignedZeroingWaitsForRoomForAllItsChangesAndNoCutPartsThem) {
+  std::optional<Lsn> answerable;
+  takeover::SwitchedGate gate([&] { return answerable.value_or(store->durable()); });
   options.folder = "/small";
   start(kMiB, &gate);
   const auto volume =
       std::make_shared<nbd::Widener>()->in_front_of(without_marks(frontend->open(kData), kData));
-  for (const bool is_zero : {true, false}) {
-    const Lsn begin = store->head();
-    answers.clear();
-    is_zero ? volume->zero(1, 2 * kMiB, false, noted("done"))
-            : volume->write(0, Bytes(300 * kKiB, 'x'), false, noted("done"));
-    ASSERT_TRUE(wait_until([&] { return answers == "done "; }));
-    const Lsn inside = store->boundary_within(begin, store->head(), 1);
-    ASSERT_LT(inside, store->head());
-    gate.add({.lsn = inside});
-    EXPECT_EQ(gate.take()->lsn, store->head());
+  // Leaves room for one sector, and not for two.
+  while (store->has_room(2 * nbd::kSectorBytes, 2)) {
+    const std::uint64_t length = store->has_room(8 * kKiB, 1) ? 4 * kKiB : 1;
+    frontend->open(kLog)->write(0, Bytes(length, 'x'), false, [](const Status&) {});
   }
+  ASSERT_TRUE(store->has_room(nbd::kSectorBytes, 1));
+  const Lsn begin = store->head();
+  volume->zero(1, 2 * kMiB, false, noted("done"));
+  world.run_for(1s);
+  EXPECT_EQ(store->head(), begin);
+
+  store->set_apply_limit(begin);
+  ASSERT_TRUE(wait_until([&] { return answers == "done "; }));
+  answerable = store->boundary_within(begin, store->head(), 1);
+  ASSERT_LT(begin, *answerable);
+  ASSERT_LT(*answerable, store->head());
+  EXPECT_EQ(gate.answerable(), begin);
 }
 
 // Behind the exports that a client's write passes. The mark shows how far it has been looked at.
 TEST_F(FrontendTest, ALargeWriteIsCheckedInStepsAndRefusedWhole) {
-  for (const std::uint64_t journal_size : {32 * kMiB, 4 * kMiB}) {
-    options.folder = fmt::format("/{}", journal_size);
-    start(journal_size);
-    const auto volume = without_marks(cut_to(frontend->open(kData), 5 * kMiB), kData);
-    for (const std::uint64_t at : {2560 * kKiB, 4 * kMiB - store::kMarkCellBytes}) {
-      Bytes marked = large;
-      marked.replace(at - 5, store::kMarkCellBytes,
-                     store::bad_mark({kData, at, store::kMarkCellBytes}));
-      answers.clear();
-      volume->write_lent(5, marked, false, noted("marked"));
-      EXPECT_EQ(answers, "");
-      EXPECT_EQ(store->prepared_records(), 1);
-      ASSERT_TRUE(wait_until([&] { return !answers.empty(); }));
-      EXPECT_EQ(answers, "marked-failed ");
-      EXPECT_EQ(store->head(), Lsn{});
-    }
+  const auto volume = without_marks(cut_to(frontend->open(kData), 5 * kMiB), kData);
+  for (const std::uint64_t at : {2560 * kKiB, 4 * kMiB - store::kMarkCellBytes}) {
+    Bytes marked = large;
+    marked.replace(at - 5, store::kMarkCellBytes,
+                   store::bad_mark({kData, at, store::kMarkCellBytes}));
+    answers.clear();
+    volume->write_lent(5, marked, false, noted("marked"));
+    EXPECT_EQ(answers, "");
+    EXPECT_EQ(store->prepared_records(), 1);
+    ASSERT_TRUE(wait_until([&] { return !answers.empty(); }));
+    EXPECT_EQ(answers, "marked-failed ");
+    EXPECT_EQ(store->head(), Lsn{});
   }
 }
 
