@@ -38,4 +38,24 @@ stream of such writes would leave no cut at all. Making `NO_HOLE` one change: it
 `NbdSession.NoHoleLeavesNoneBesideAnothersWrite`. Past 1,024 such places, the set of ranges took in its smallest gaps, which stayed holes. It is now a bit for each sector
 (`nbd/sectors`): at most 1 MiB for a request, and only once another connection writes into it. The widener writes all of a sector that is changed in part. Test: `NbdSession.NoHoleLeavesNoneBetweenThousands…`.
 
-**What is left.** On a full disk, a cut therefore still tears the request. If the node stops between the parts, the request fails and the source keeps those that it has, as a disk would. Later cuts copy that.
+**What that left.** On a full disk, a cut still tore the request, and so did a stop between the parts.
+
+## No more parts (K25)
+
+**Cause.** A cut can neither wait for a part that waits for the disk, nor end before parts that a small journal must ship. So there must be no parts.
+
+**Fix.** A write may take a quarter of the journal's file, and at most 32 MiB. The handshake advertises that, and a longer write gets `EINVAL` on a connection that goes on.
+The NBD specification asks just that of a server with stricter sizes than the default. The three changes of an unaligned zeroing wait for room together, and take one ticket.
+`cut/parted_requests` is deleted. A restore splits its own writes, as its volumes are in no cut meanwhile.
+
+| Not chosen | Why |
+|---|---|
+| A quarter of the ring's capacity | It is 2 KiB short: a journal of 128 MiB would refuse 32 MiB, and one of 4 MiB nbdfuse's 1 MiB. |
+| Half the journal | The backlog leaves the journal alone until it is half full, so that write could wait for the link. |
+| Taking a longer write in parts, with no promise | That is the bug, for clients that do not ask. |
+| `NBD_REP_ERR_BLOCK_SIZE_REQD` for clients that do not ask | It would refuse `nbd-client`, whose writes fit. |
+
+**Cost.** With a journal under 128 MiB, clients must heed the limit. Under 4 MiB it is less than the 1 MiB that the specification recommends. The default has none.
+
+**Tests.** `test_cuts_go_on_and_tear_no_write_that_waits_for_a_full_disk`, `test_the_smallest_journal_refuses_a_longer_write_cleanly_and_qemu_heeds_that` and
+`FrontendTest.AnUnalignedZeroingWaitsForRoom…`. They replace the tests of parts that are named above. The simulator's oracle no longer allows a large write to be torn, and takes an unaligned zeroing as one change.

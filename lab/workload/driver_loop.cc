@@ -1,4 +1,5 @@
 // The Driver's life: its connections, its clock and its queues.
+#include <libnbd.h>
 #include <sys/epoll.h>
 #include <sys/timerfd.h>
 
