@@ -8,6 +8,7 @@ connection. Without udev it did not.
 **Cause.** Inferred: the mapper resizes the device, and udev probes it. That is [a reader under the plain
 name](w20-dead-clients-write.md#through-a-proxy-l16).
 
-**Fix.** None yet: [an attempt](w20-dead-clients-write.md#one-rule-for-both-sockets-k26-k33) was undone. It is [open](open.md).
+**Fix.** A device's reads end nobody unless it has also written since the engine connected: see [who may write](../decisions/who-may-write.md).
+[An earlier attempt](w20-dead-clients-write.md#one-rule-for-both-sockets-k26-k33) was undone.
 
-**Test.** `test_a_probe_of_a_mapped_device_leaves_the_engine_connected`, a known bug's. The guest has no udev, so a client on the Unix socket plays the device and its probe. It shows the inferred cause, not the growth.
+**Test.** `NbdSession.AProbeOfADeviceEndsNobody…` and `test_a_connected_reader_leaves_the_engine_connected`. The guest has no udev, so a client on the Unix socket plays the device and its probe. It shows the inferred cause, not the growth.

@@ -70,4 +70,7 @@ Over TCP, `nbdcopy` or `nbdinfo` under the plain name ended the engine's connect
 | The rule at the Unix socket too, between processes (`SO_PEERCRED`), with mapped devices exempt | fio with two jobs, and a repair through the export beside a connected engine. It also missed a proxy with both clients in one process. |
 | Reads count only once their connection has written. A sign of life stops a dead client that has no proxy, and a reader whose bytes changed is closed at its first write. | qemu reconnects and resends that write, so its engine built on a block that a late write had changed. |
 
-**Left.** K26 as it was. Of K33, a reader that is still connected, or that was killed, ends the engine's connection: the node sees exactly what it sees of a successor.
+**The fix that stayed** repairs both attempts, and adds a name by which an engine says what it is: see [who may write](../decisions/who-may-write.md), which also says what is left.
+
+**Tests.** `test_a_connected_reader_leaves_the_engine_connected` and `test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one` were known bugs.
+`test_sharing.py` and `NbdSession` have the exclusive name's.

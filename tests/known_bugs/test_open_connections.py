@@ -4,35 +4,12 @@ from contextlib import closing
 from pathlib import Path
 from tempfile import mkdtemp
 
-from drills import connect
-from expected import may_show, promise, shows
+from expected import may_show, promise
 from guest import Guest
 from harness import BIN, Lab
 from harness.programs import words
 from mail_host import map_from_outside
-from steps import BLOCK, MAIL, MIB, edit, small_lab, start_with_port
-
-
-@shows("K33: a reader that is still connected under the plain name ends a TCP connection.")
-def test_a_connected_reader_leaves_the_engine_connected(lab: Lab) -> None:
-    small_lab(lab, hosts=1, no_start=True)
-    start_with_port(lab, "nbd_address", 10809)
-    engine, reader = lab.connect("east", "db000.data"), lab.connect("east", "db000.data")
-    reader.pread(BLOCK, 0)
-    with promise():
-        engine.pwrite(MAIL, 0)
-
-
-@shows("N85: udev's probe of a mapped device ends an engine's TCP connection.")
-def test_a_probe_of_a_mapped_device_leaves_the_engine_connected(lab: Lab) -> None:
-    """The guest has no udev, so a client plays the device: it holds the Unix socket, and reads."""
-    small_lab(lab, hosts=1, no_start=True)
-    start_with_port(lab, "nbd_address", 10809)
-    device = connect(f"nbd+unix:///db000.data?socket={lab.dir}/data/east-0/nbd.sock")
-    engine = lab.connect("east", "db000.data")
-    device.pread(BLOCK, 0)
-    with promise():
-        engine.pwrite(MAIL, 0)
+from steps import MIB, edit, small_lab
 
 
 @may_show("K44: a connection that ends within the freeze of a growth gives errors, not a pause.")

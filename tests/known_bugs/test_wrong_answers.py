@@ -1,16 +1,12 @@
 """Open bugs that give a wrong answer, on real processes."""
 
-import os
-import signal
 import time
 from contextlib import suppress
 
 import nbd
 
-from drills import connect
 from expected import may_show, promise, shows
-from harness import Lab, run, wait_until
-from mail_host import PROXY
+from harness import Lab, wait_until
 from steps import BLOCK, MAIL, comes_true, remove_table, small_lab, without_database
 from disks.test_mark_keys import public_cell
 
@@ -25,24 +21,6 @@ def test_a_group_that_had_no_secret_takes_any_write(lab: Lab) -> None:
     with promise():
         volume.pwrite(crafted, 0)
         assert volume.pread(len(crafted), 0) == crafted
-
-
-@shows("K26: at the Unix socket, a dead client's delayed write lands over its successor's.")
-def test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one(lab: Lab) -> None:
-    small_lab(lab, hosts=1)
-    export, path = lab.exports("east")["db000.data"].split("?socket=")
-    relay = lab.scratch / "relay"
-    proxy = lab.spawn("proxy", "systemd-socket-activate", f"--listen={relay}", PROXY, path)
-    wait_until(lambda: run("nbdinfo", "--size", f"{export}?socket={relay}"), "the proxy")
-    dead = connect(f"{export}?socket={relay}")
-    proxy.send_signal(signal.SIGSTOP)
-    os.waitpid(proxy.pid, os.WUNTRACED)
-    dead.aio_pwrite(b"stale".ljust(BLOCK), 0)  # Its machine then dies, and so closes nothing.
-    successor = lab.connect("east", "db000.data")
-    successor.pwrite(MAIL, 0)
-    proxy.send_signal(signal.SIGCONT)
-    with promise():
-        assert not comes_true(lambda: successor.pread(BLOCK, 0) != MAIL, 10)
 
 
 @may_show("K19: on a backup of etcd, a second promotion drops what the first answered.")

@@ -12,8 +12,11 @@ constexpr std::uint32_t kPreferredBlockBytes = 4 * kKiB;
 
 bool is_string(ByteView text) { return text.size() <= kMaxStringBytes && !text.contains('\0'); }
 
-std::string without_suffix(const std::string& name) {
-  return name.ends_with(kReadOnlySuffix) ? name.substr(0, name.rfind('@')) : name;
+std::string without_suffix(std::string name) {
+  for (const std::string_view suffix : {kReadOnlySuffix, kExclusiveSuffix}) {
+    if (name.ends_with(suffix)) name.resize(name.size() - suffix.size());
+  }
+  return name;
 }
 
 bool is_read_only(const std::string& name, const Export& volume) {
@@ -179,6 +182,7 @@ std::shared_ptr<Export> Handshake::open(const std::string& name) {
 void Handshake::choose(const std::string& name, std::shared_ptr<Export> volume) {
   terms_.name = without_suffix(name);
   terms_.is_read_only = is_read_only(name, *volume);
+  terms_.is_exclusive = name.ends_with(kExclusiveSuffix);
   terms_.volume = std::move(volume);
   if (selected_.export_name != name) return;
   terms_.allocation = selected_.allocation;
@@ -188,9 +192,9 @@ void Handshake::choose(const std::string& name, std::shared_ptr<Export> volume) 
 std::uint16_t Handshake::flags_of(const std::string& name, const Export& volume) const {
   using namespace export_flag;
   const bool only_reads = is_read_only(name, volume);
+  const bool is_shared = only_reads || (shares_writes_ && !name.ends_with(kExclusiveSuffix));
   return kHasFlags | kFlush | kFua | kCache | (terms_.structured ? kDontFragment : 0) |
-         (shares_writes_ || only_reads ? kMultiConn : 0) |
-         (only_reads ? kReadOnly : kTrim | kWriteZeroes | kFastZero);
+         (is_shared ? kMultiConn : 0) | (only_reads ? kReadOnly : kTrim | kWriteZeroes | kFastZero);
 }
 
 void Handshake::reply(OptionReply type, ByteView data) {

@@ -14,12 +14,15 @@ namespace tidemark::nbd {
 inline constexpr std::size_t kMaxOptionBytes = 16 * kKiB;
 // After any export's name, it gives the same content to a client that will not write.
 inline constexpr std::string_view kReadOnlySuffix = "@read-only";
+// The same, for the one connection that may write: see nbd/sharing.h. The other suffix may follow.
+inline constexpr std::string_view kExclusiveSuffix = "@exclusive";
 
 // What the two sides agreed on.
 struct Terms {
   std::string name;                // As the catalog knows it.
   std::shared_ptr<Export> volume;  // Set when the handshake has succeeded.
   bool is_read_only = false;
+  bool is_exclusive = false;
   bool structured = false;
   // The contexts that were selected.
   bool allocation = false;

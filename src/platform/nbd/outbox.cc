@@ -11,6 +11,7 @@ constexpr std::size_t kLargestCopyBytes = 1 * kKiB;
 
 void Outbox::append(ByteView bytes) {
   if (bytes.empty()) return;
+  if (std::exchange(has_led_, false)) bytes.remove_prefix(1);
   if (segments_.empty() || !last_is_shared_ || segments_.back().size() >= kSharedSegmentBytes) {
     segments_.emplace_back();
     last_is_shared_ = true;
@@ -24,6 +25,11 @@ void Outbox::adopt(Bytes bytes) {
   held_ += bytes.size();
   segments_.push_back(std::move(bytes));
   last_is_shared_ = false;
+}
+
+void Outbox::lead_with(char first) {
+  append({&first, 1});
+  has_led_ = true;
 }
 
 std::span<iovec> Outbox::gather(std::span<iovec> pieces, std::size_t most) {

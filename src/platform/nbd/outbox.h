@@ -14,6 +14,9 @@ class Outbox {
  public:
   void append(ByteView bytes);
   void adopt(Bytes bytes);
+  // Sends the first byte of what is appended next, ahead of the rest.
+  void lead_with(char first);
+  bool has_led() const { return has_led_; }
 
   bool empty() const { return held_ == 0; }
   // A segment counts until the whole of it is sent.
@@ -29,6 +32,7 @@ class Outbox {
   std::size_t sent_of_first_ = 0;
   std::size_t held_ = 0;
   bool last_is_shared_ = false;
+  bool has_led_ = false;
 };
 
 }  // namespace tidemark::nbd

@@ -79,7 +79,7 @@ inline constexpr std::uint16_t kRequestOne = 1 << 3;
 inline constexpr std::uint16_t kFastZero = 1 << 4;
 }  // namespace command_flag
 
-enum class Chunk : std::uint16_t { kData = 1, kBlockStatus = 5, kError = 0x8001 };
+enum class Chunk : std::uint16_t { kNone = 0, kData = 1, kBlockStatus = 5, kError = 0x8001 };
 inline constexpr std::uint16_t kLastChunk = 1 << 0;
 
 inline constexpr std::string_view kAllocationContext = "base:allocation";

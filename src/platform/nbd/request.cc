@@ -130,6 +130,10 @@ void ask_block_status(const Request& request, const Terms& terms,
   terms.volume->block_status(request.offset, request.length, std::move(add_bitmap));
 }
 
+void begin_next_reply(Outbox& outbox, const Terms& terms) {
+  outbox.lead_with(Packed(terms.structured ? kStructuredReplyMagic : kSimpleReplyMagic).view()[0]);
+}
+
 void begin_data_reply(Outbox& outbox, const Terms& terms, const Request& request) {
   if (!terms.structured) return put_simple(outbox, request, 0);
   put_chunk(outbox, request, true, Chunk::kData, request.length, request.offset);
@@ -137,6 +141,9 @@ void begin_data_reply(Outbox& outbox, const Terms& terms, const Request& request
 
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request, const Status& status) {
   if (!status) return put_error(outbox, terms, request, status.error());
+  if (terms.structured && outbox.has_led()) {
+    return put_chunk(outbox, request, true, Chunk::kNone, 0);
+  }
   put_simple(outbox, request, 0);
 }
 

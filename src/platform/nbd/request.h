@@ -37,6 +37,8 @@ Status check_request(const Request& request, const Terms& terms);
 void ask_block_status(const Request& request, const Terms& terms,
                       Callback<Result<BlockStatus>> done);
 
+// Sends one byte of the next reply, whichever request that will answer.
+void begin_next_reply(Outbox& outbox, const Terms& terms);
 // The caller adds exactly the bytes that the read asked for.
 void begin_data_reply(Outbox& outbox, const Terms& terms, const Request& request);
 void put_reply(Outbox& outbox, const Terms& terms, const Request& request, const Status& status);

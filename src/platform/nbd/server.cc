@@ -1,7 +1,9 @@
 #include "nbd/server.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
 #include <spdlog/logger.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
@@ -11,6 +13,7 @@
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/local/stream_protocol.hpp>
 #include <filesystem>
+#include <fstream>
 #include <list>
 #include <set>
 
@@ -41,6 +44,16 @@ constexpr std::size_t kParcelsAtOnce = 8;
 
 // Asio only opens, tunes and closes the sockets here. The loop does the waiting.
 
+std::string program_at(Socket& unix_socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  std::string name;
+  if (::getsockopt(unix_socket.native_handle(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0) {
+    std::getline(std::ifstream(fmt::format("/proc/{}/comm", peer.pid)), name);
+  }
+  return name;
+}
+
 // Moves bytes between a socket and its session. A turn is at most one receive and one send.
 class Connection final : public Link, public std::enable_shared_from_this<Connection> {
  public:
@@ -53,6 +66,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
         socket_(std::move(socket)),
         watch_(loop.watch(socket_.native_handle())),
         is_tcp_(is_tcp),
+        program_(is_tcp ? std::nullopt : std::optional(program_at(socket_))),
         session_(std::make_shared<Session>(*this, catalog, std::move(commons))),
         on_closed_(std::move(on_closed)) {
     error_code ignored;
@@ -72,6 +86,13 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     });
   }
 
+  void wake_after(Nanos delay) override { alarm_->set(delay); }
+
+  void hang_up() override {
+    const auto self = shared_from_this();
+    close({});
+  }
+
   Peer peer() override {
     pollfd state{.fd = socket_.native_handle(), .events = POLLRDHUP};
     while (::poll(&state, 1, 0) < 0 && errno == EINTR) {
@@ -89,7 +110,12 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     return unread;
   }
 
-  bool hides_hang_up() const override { return is_tcp_; }
+  std::size_t unconfirmed_bytes() override {
+    int count = 0;
+    return ::ioctl(socket_.native_handle(), SIOCOUTQ, &count) == 0 ? count : SIZE_MAX;
+  }
+
+  std::optional<std::string> program() override { return program_; }
   const Session& session() const { return *session_; }
 
   void send_and_close() {
@@ -211,7 +237,9 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     session_->let_reads_trickle();
     wake();
   });
+  std::unique_ptr<env::Timer> alarm_ = loop_.timer([this] { wake(); });
   bool is_tcp_;
+  std::optional<std::string> program_;
   std::shared_ptr<Session> session_;
   Callback<const Status&> on_closed_;
   std::shared_ptr<Parcel> parcel_;  // The front of the output, while a sender has it.

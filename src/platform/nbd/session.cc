@@ -9,6 +9,7 @@ namespace {
 constexpr std::uint32_t kFillBytes = 128 * kKiB;
 constexpr std::uint32_t kReadPartBytes = 32 * kKiB;
 static_assert(kReadPartBytes + kRequestOverheadBytes <= kAllowanceBytes);
+constexpr Nanos kConfirmationPoll = 2ms;  // The kernel has no event for it.
 
 std::size_t cost_of(const Request& request) {
   if (request.command == Command::kRead && request.length <= kMaxPayloadBytes) {
@@ -53,7 +54,7 @@ Session::Session(Link& link, Catalog& catalog, std::shared_ptr<Commons> commons)
       commons_(std::move(commons)),
       account_(commons_->budget, [this] { link_->wake(); }),
       inbox_(commons_->scratch),
-      handshake_(std::in_place, catalog, outbox_, !link.hides_hang_up()) {}
+      handshake_(std::in_place, catalog, outbox_, link.program().has_value()) {}
 
 Status Session::received(std::size_t count) {
   inbox_.add(count);
@@ -86,6 +87,7 @@ Status Session::resume() {
 }
 
 void Session::sent(std::size_t count) {
+  sent_bytes_ += count;
   outbox_.drop_sent(count);
   settle();
 }
@@ -121,6 +123,15 @@ bool Session::reserve(const Request& request, std::size_t cost) {
   return true;
 }
 
+Request Session::free_slot(std::uint32_t slot, const auto& result) {
+  traffic_->sharing.end(slots_[slot].ticket, result.has_value());
+  in_flight_ -= slots_[slot].cost;
+  free_slots_.push_back(slot);
+  if (link_ != nullptr && !result && result.error().code == kNoAnswer) link_->hang_up();
+  if (link_ != nullptr && !in_turn_) link_->wake();
+  return slots_[slot].request;
+}
+
 Session::Step Session::step_handshake() {
   if (outbox_.held() > kAllowanceBytes) return Wants::kRoom;
   const Result<std::size_t> used = handshake_->step(inbox_.unread());
@@ -133,9 +144,13 @@ Session::Step Session::step_handshake() {
     terms_ = std::move(handshake_->terms());
     handshake_.reset();
     traffic_ = &commons_->traffic[commons_->volume_behind(terms_.name)];
-    terms_.volume = traffic_->widener->in_front_of(std::move(terms_.volume));
     others_requests_ = traffic_->requests;
-    if (!terms_.is_read_only) user_ = traffic_->sharing.join(link_->hides_hang_up());
+    if (!terms_.is_read_only) {
+      user_ = traffic_->sharing.join({.program = link_->program(),
+                                      .is_exclusive = terms_.is_exclusive,
+                                      .is_device = terms_.volume->is_for_a_device()});
+    }
+    terms_.volume = traffic_->widener->in_front_of(std::move(terms_.volume));
   }
   return std::nullopt;
 }
@@ -160,7 +175,8 @@ Session::Step Session::step_request() {
   if (cost_of(*request) > kAllowanceBytes) may_trickle_ = false;
   front_need_ = kRequestHeaderBytes + request->payload_bytes();
   if (input.size() < front_need_) return Wants::kInput;
-  const Status valid = check_request(*request, terms_);
+  const Status valid = let_in(*request);
+  if (valid && awaits_sign_of_life(*request)) return Wants::kRoom;
   const ByteView message = input.substr(0, std::exchange(front_need_, 0));
 
   if (!valid || request->command == Command::kCache) {  // A hint, which may be ignored.
@@ -187,9 +203,11 @@ Session::Step Session::step_request() {
 // What another connection has changed since is left out.
 Session::Step Session::step_fill(const Request& request) {
   std::uint32_t length = part_of(request, fill_->passed_on, kFillBytes).length;
+  if (length != 0 && fill_->status) fill_->status = traffic_->sharing.let_in(*user_, request);
   if (length == 0 || !fill_->status) {
     if (fill_->unanswered > 0) return Wants::kRoom;
     account_.stop_waiting();
+    front_cost_ = 0;
     ++traffic_->usage.writes.count;
     if (!fill_->status) ++traffic_->usage.errors;
     put_reply(outbox_, terms_, request, fill_->status);
@@ -209,13 +227,14 @@ Session::Step Session::step_fill(const Request& request) {
     }
   }
   if (!reserve(request, kRequestOverheadBytes + length)) return Wants::kRoom;
+  if (!fill_->is_zeroed && awaits_sign_of_life(request)) return Wants::kRoom;
   TRY(take_place_in_order(request));
   ++fill_->unanswered;
   const bool fua = request.has(command_flag::kFua);
   auto done = [self = shared_from_this(), slot = occupy_slot(request)](const Status& status) {
     --self->fill_->unanswered;
     if (!status) self->fill_->status = status;
-    self->free_slot(slot, status.has_value());
+    self->free_slot(slot, status);
     self->settle();
   };
   if (!std::exchange(fill_->is_zeroed, true)) {
@@ -234,7 +253,7 @@ Session::Step Session::wait_for_room(const Request& request) {
   if (!read_waits_ || !may_trickle_) return Wants::kRoom;
   read_waits_ = false;
   account_.stop_waiting();
-  trickle_ = Trickle{.status = check_request(request, terms_)};
+  trickle_ = Trickle{.status = let_in(request)};
   return std::nullopt;
 }
 
@@ -265,7 +284,7 @@ Session::Step Session::step_trickle(const Request& request) {
   if (trickle_->is_sending) TRY(take_place_in_order(part));
   terms_.volume->read(part.offset, part.length,
                       [self = shared_from_this(), slot = occupy_slot(part)](Result<Bytes> data) {
-                        self->free_slot(slot, data.has_value());
+                        self->free_slot(slot, data);
                         if (!data) {
                           self->trickle_->status = std::unexpected(data.error());
                         } else if (self->trickle_->is_sending && self->link_ != nullptr) {
@@ -285,6 +304,36 @@ bool Session::is_abandoned() {
   return !said_goodbye_;
 }
 
+Status Session::let_in(const Request& request) {
+  Status allowed = check_request(request, terms_);
+  if (allowed && user_) allowed = traffic_->sharing.let_in(*user_, request);
+  if (!allowed) asked_at_.reset();
+  return allowed;
+}
+
+// A reader may be a dead client's successor, and over TCP that client's close can wait behind its
+// unsent data. Sending it something shows whether it lives. NBD has no such message, so if no reply
+// is ready, the first byte of the next one goes ahead.
+bool Session::awaits_sign_of_life(const Request& request) {
+  if (!request.changes_data()) return false;
+  if (traffic_->sharing.obstacle_to(*user_, request) != Sharing::Obstacle::kReader) {
+    asked_at_.reset();
+    return false;
+  }
+  if (link_->peer() != Link::Peer::kSending) return false;
+  if (!asked_at_) {
+    asked_at_ = sent_bytes_;
+    if (outbox_.empty() && !outbox_.has_led()) begin_next_reply(outbox_, terms_);
+  }
+  if (sent_bytes_ - *asked_at_ <= link_->unconfirmed_bytes()) {
+    link_->wake_after(kConfirmationPoll);
+    return true;
+  }
+  asked_at_.reset();
+  traffic_->sharing.displace_readers(*user_, request);
+  return false;
+}
+
 // The socket is asked only if another connection has used the export since it was last asked.
 Status Session::take_place_in_order(const Request& request) {
   if (request.changes_data()) {
@@ -292,11 +341,15 @@ Status Session::take_place_in_order(const Request& request) {
     if (std::exchange(others_requests_, others) != others && is_abandoned()) {
       return fail("the client hung up and another connection went on: its last writes are dropped");
     }
-    if (!traffic_->sharing.may_change(*user_, request)) {
+    // The later steps of a fill change no content, so they take nothing from a reader.
+    const Sharing::Obstacle obstacle = traffic_->sharing.obstacle_to(*user_, request);
+    const bool is_filling = fill_ && fill_->is_zeroed;
+    if (obstacle == Sharing::Obstacle::kSuccessor ||
+        (obstacle == Sharing::Obstacle::kReader && !is_filling)) {
       return fail(
-          "its write is dropped, as another connection has used those bytes. Over TCP they have "
-          "one user: attach any reader to {}{}",
-          terms_.name, kReadOnlySuffix);
+          "its write is dropped, as another connection has used those bytes. Attach an engine to "
+          "{0}{1}, and a reader to {0}{2}",
+          terms_.name, kExclusiveSuffix, kReadOnlySuffix);
     }
     for (auto& [filler, changed] : traffic_->changed_in_fill) {
       if (filler != *user_) changed.add(request.offset, request.length);
@@ -321,14 +374,6 @@ std::uint32_t Session::occupy_slot(const Request& request) {
   return slot;
 }
 
-Request Session::free_slot(std::uint32_t slot, bool has_succeeded) {
-  traffic_->sharing.end(slots_[slot].ticket, has_succeeded);
-  in_flight_ -= slots_[slot].cost;
-  free_slots_.push_back(slot);
-  if (link_ != nullptr && !in_turn_) link_->wake();
-  return slots_[slot].request;
-}
-
 void Session::count(Slot& slot) {
   const Request& request = slot.request;
   const bool is_read = request.command == Command::kRead;
@@ -350,7 +395,7 @@ auto Session::reply_when_done(const Request& request) {
   count(slots_[slot]);
   return [self = shared_from_this(), slot](auto result) {
     self->count_reply(self->slots_[slot], !result);
-    const Request answered = self->free_slot(slot, result.has_value());
+    const Request answered = self->free_slot(slot, result);
     if (self->link_ != nullptr) put_reply(self->outbox_, self->terms_, answered, std::move(result));
     self->settle();
   };

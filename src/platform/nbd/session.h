@@ -32,14 +32,18 @@ class Link {
   virtual ~Link() = default;
   // Asks for a later turn: there is something to send, or to resume().
   virtual void wake() = 0;
+  virtual void wake_after(Nanos delay) = 0;
+  virtual void hang_up() = 0;  // Closes the socket, and the session.
   // kListening: it has closed only its sending half. TCP cannot tell that from kGone.
   enum class Peer { kSending, kListening, kGone };
   // As of now, even if what the client sent is still unread.
   virtual Peer peer() = 0;
   // What is in the socket. It stays there.
   virtual Bytes peek() = 0;
-  // True for TCP, where a close can be lost, or be overtaken by a new connection.
-  virtual bool hides_hang_up() const = 0;
+  // Over TCP: how much of what was sent the client's kernel has yet to confirm.
+  virtual std::size_t unconfirmed_bytes() = 0;
+  // The name of what holds the other end of a Unix socket, or "" if that is hidden. None for TCP.
+  virtual std::optional<std::string> program() = 0;
 };
 
 // What the sessions of one server share.
@@ -135,10 +139,12 @@ class Session : public std::enable_shared_from_this<Session> {
 
   bool reserve(const Request& request, std::size_t cost);
   bool is_abandoned();
+  Status let_in(const Request& request);
+  bool awaits_sign_of_life(const Request& request);
   Status take_place_in_order(const Request& request);
   void pass_on(const Request& request, ByteView payload);
   std::uint32_t occupy_slot(const Request& request);
-  Request free_slot(std::uint32_t slot, bool has_succeeded);
+  Request free_slot(std::uint32_t slot, const auto& result);
   void count(Slot& slot);
   void count_reply(const Slot& slot, bool is_error);
   auto reply_when_done(const Request& request);
@@ -171,6 +177,8 @@ class Session : public std::enable_shared_from_this<Session> {
   std::uint64_t others_requests_ = 0;  // As of when the client was last known to be connected.
   bool said_goodbye_ = false;
   bool has_disconnected_ = false;
+  std::uint64_t sent_bytes_ = 0;
+  std::optional<std::uint64_t> asked_at_;  // A confirmed byte after this many is a sign of life.
 };
 
 }  // namespace tidemark::nbd

@@ -160,8 +160,10 @@ TEST_F(NbdServer, OverTcpALiveClientOverwritesWhatABackupHasRead) {
     const Client backup = connect_over_tcp(client_for("vol@read-only"));
     EXPECT_EQ(nbd_is_read_only(backup.get()), 1);
     EXPECT_EQ(nbd_can_multi_conn(backup.get()), 1);
+    const Client plain_reader = connect_over_tcp();
     for (const char* data : {"one", "two", "six"}) {
       EXPECT_NE(read(backup, 0, 3), data);
+      EXPECT_NE(read(plain_reader, 0, 3), data);
       ASSERT_TRUE(write(engine, 0, data)) << nbd_get_error();
       EXPECT_EQ(read(engine, 0, 3), data);
     }

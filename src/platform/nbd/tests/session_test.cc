@@ -365,6 +365,119 @@ TEST_F(NbdSession, OnlyAReaderIsForgivenForSayingGoodbye) {
   }
 }
 
+TEST_F(NbdSession, OverTcpAReaderEndsNobodyAndBuildsOnNothingThatChangedUnderIt) {
+  is_tcp_ = true;
+  for (const Bytes& change : {write_request(0, "new"), request(kTrim, 0, 3),
+                              request(kWriteZeroes, 0, 3, command_flag::kNoHole)}) {
+    FakeLink& engine = connect();
+    FakeLink& reader = connect();
+    for (int round = 0; round < 2; ++round) {
+      EXPECT_THAT(reader.exchange(request(kRead, 0, 3)), testing::StartsWith(simple_reply(0, 0)));
+      EXPECT_EQ(engine.exchange(change), simple_reply(0, 0));
+    }
+    EXPECT_EQ(reader.exchange(write_request(kMiB, "built on it")), simple_reply(EPERM, kMiB));
+    links_.pop_back();
+    EXPECT_EQ(engine.exchange(change), simple_reply(0, 0));
+  }
+}
+
+TEST_F(NbdSession, OverTcpADeadClientTakesNothingFromASuccessorThatHasOnlyRead) {
+  is_tcp_ = true;
+  for (const bool is_reset : {false, true}) {
+    FakeLink& dead = connect();
+    dead.confirms = false;
+    FakeLink& successor = connect();
+    successor.exchange(request(kRead, 0, 3));
+    const int calls = volume_.calls;
+    EXPECT_EQ(dead.exchange(write_request(0, "old")).size(), 1);
+    dead.has_hung_up = is_reset;
+    dead.exchange();
+    EXPECT_EQ(dead.status.has_value(), !is_reset);
+    EXPECT_EQ(volume_.calls, calls);
+    EXPECT_EQ(successor.exchange(write_request(kMiB, "new")), simple_reply(0, kMiB));
+    dead.exchange();
+    EXPECT_FALSE(dead.status);
+    EXPECT_FALSE(volume_.content.starts_with("old"));
+  }
+}
+
+TEST_F(NbdSession, AProbeOfADeviceEndsNobodyWhateverWasWrittenThroughItBefore) {
+  volume_.is_mapped = true;
+  FakeLink& device = connect();
+  device.exchange(write_request(0, "mkfs"));
+  volume_.is_mapped = false;
+  is_tcp_ = true;
+  for (const char* name : {"vol", "vol@exclusive"}) {
+    FakeLink& engine = connect(go(name));
+    for (int growth = 0; growth < 2; ++growth) {
+      device.exchange(request(kRead, 0, 3));
+      EXPECT_EQ(engine.exchange(write_request(0, "one")), simple_reply(0, 0));
+    }
+    EXPECT_EQ(device.exchange(write_request(0, "two")), simple_reply(0, 0));
+    EXPECT_EQ(engine.exchange(write_request(0, "old")), "");
+  }
+}
+
+TEST_F(NbdSession, AtTheUnixSocketNoWriteLandsOnThatOfAnotherProgramThatIsConnected) {
+  FakeLink& proxy = connect("");
+  proxy.program_name = "proxy";
+  proxy.exchange(go("vol"));
+  connect().exchange(write_request(0, "tool"));
+  links_.pop_back();
+  connect().exchange(request(kRead, 0, 3));
+  EXPECT_EQ(proxy.exchange(write_request(0, "one")), simple_reply(0, 0));
+  connect().exchange(write_request(0, "new"));
+  EXPECT_EQ(proxy.exchange(write_request(0, "old")), "");
+  EXPECT_TRUE(volume_.content.starts_with("new"));
+}
+
+TEST_F(NbdSession, NothingLandsOnceAnExclusiveSuccessorHasAskedForAnything) {
+  for (const bool is_tcp : {false, true}) {
+    is_tcp_ = is_tcp;
+    for (const char* name : {"vol", "vol@exclusive"}) {
+      links_.clear();
+      FakeLink& dead = connect(go(name));
+      connect(go("vol@exclusive")).exchange(request(kRead, kMiB, 1) + request(kDisconnect, 0, 0));
+      links_.pop_back();
+      const int calls = volume_.calls;
+      for (const Bytes& late : {write_request(0, "old"), request(kTrim, 0, 3),
+                                request(kWriteZeroes, 0, 3, command_flag::kNoHole)}) {
+        EXPECT_EQ(dead.exchange(late), simple_reply(EPERM, 0));
+      }
+      EXPECT_EQ(volume_.calls, calls);
+    }
+  }
+}
+
+TEST_F(NbdSession, NoReaderAndNoHandshakeEndsAnExclusiveEngine) {
+  is_tcp_ = true;
+  FakeLink& engine = connect(go("vol@exclusive"));
+  EXPECT_EQ(engine.session->export_name(), "vol");
+  for (const char* name : {"vol", "vol@exclusive@read-only"}) {
+    EXPECT_EQ(connect(go(name)).exchange(write_request(0, "six")), simple_reply(EPERM, 0));
+    links_.back().exchange(request(kRead, 0, 3));
+    links_.pop_back();
+    EXPECT_EQ(engine.exchange(write_request(0, "one")), simple_reply(0, 0));
+  }
+  connect(go("vol@exclusive"));
+  EXPECT_EQ(engine.exchange(write_request(0, "two")), simple_reply(0, 0));
+}
+
+TEST_F(NbdSession, ARequestThatGetsNoAnswerEndsItsConnection) {
+  volume_.failure = Error{"closed", kNoAnswer};
+  for (const bool is_late : {false, true}) {
+    for (const Bytes& asked : {write_request(0, "new"), request(kRead, 0, 3),
+                               request(kWriteZeroes, 0, 512, command_flag::kNoHole)}) {
+      volume_.stalled = is_late;
+      FakeLink& link = connect();
+      EXPECT_EQ(link.exchange(asked), "");
+      volume_.end_stall();
+      EXPECT_EQ(link.exchange(), "");
+      EXPECT_TRUE(link.session->finished());
+    }
+  }
+}
+
 TEST_F(NbdSession, ARequestThatFailsEndsNobody) {
   is_tcp_ = true;
   FakeLink& old = connect();

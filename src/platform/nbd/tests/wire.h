@@ -42,7 +42,12 @@ class FakeLink : public Link {
   void wake() override { woken = true; }
   Peer peer() override { return has_hung_up ? Peer::kGone : Peer::kSending; }
   Bytes peek() override { return unread; }
-  bool hides_hang_up() const override { return is_tcp; }
+  void wake_after(Nanos) override { woken = true; }
+  void hang_up() override { session->close(); }
+  std::size_t unconfirmed_bytes() override { return confirms ? 0 : SIZE_MAX; }
+  std::optional<std::string> program() override {
+    return is_tcp ? std::nullopt : std::optional(program_name);
+  }
 
   // Gives the session turns until it is stuck, and returns what it sent.
   Bytes exchange(ByteView input = {}) {
@@ -69,6 +74,8 @@ class FakeLink : public Link {
   bool reads_replies = true;
   bool has_hung_up = false;
   bool is_tcp = false;
+  std::string program_name = "qemu";
+  bool confirms = true;
   bool woken = false;
 
  private:

@@ -1,0 +1,43 @@
+# Who may write when a name has two users
+
+**The problem.** A reader ended a TCP engine (K33, N85), and a dead client's write landed through a proxy at the Unix socket (K26).
+[Two fixes](../bugs/w20-dead-clients-write.md#one-rule-for-both-sockets-k26-k33) were undone, as they broke fio and let qemu build on a changed block.
+
+## Why the plain name cannot settle it
+
+A opens, B opens and uses a block, and then A writes that block. NBD has no ping, and a proxy confirms whatever it is sent. So each pair here is the same bytes at the node:
+
+| A's write must be dropped | It must succeed |
+|---|---|
+| A is dead, and B is its successor, which has read | A is an engine, and B a backup |
+| The same, and B is about to reconnect | The backup was killed |
+| One proxy carries both, and B has written | Both are nbdfuse's, which was offered `CAN_MULTI_CONN` |
+| B has written, and has shut down | B was a tool that repaired the block |
+
+Only the client knows. One side could already say it, by `@read-only`.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| The plain name is read-only while anybody holds the volume | Not built. qemu could not reconnect past its own dead connection. fio's jobs and nbdfuse would need a new name, and the mapper holds every volume. |
+| A command draws a name for each attach | Not built. The names must outlast restarts and handovers, which makes them replicated state. They would add only a lock against a predecessor that still runs. |
+| The Unix socket's rule goes by process | Undone: fio's jobs are processes. They also call `setsid`, so groups do no better. |
+| It goes by when connections were opened | Not built. A client that is offered `CAN_MULTI_CONN` may add one at any time. |
+| **It goes by the program's name, while the other is connected** | Chosen. It stops a proxy's late write over a direct successor's, and lets fio, nbdfuse and tools that take turns be. |
+| A reader whose bytes changed is closed at its first write | Undone: qemu reconnects, and resends. |
+| **That reader gets `EPERM` instead** | Chosen. qemu passes an error on. A sign of life first stops a dead client that has no proxy. |
+| **`@exclusive`: the newest such connection is the only writer** | Chosen, for the pairs above. It needs no stored state, since no connection outlasts its node. |
+
+An exclusive connection takes the volume at its first request, not in its handshake: a proxy may also deliver an attempt to connect that qemu has given up.
+
+## Cost
+
+An engine's first write over a reader's bytes waits for a round trip and a delayed acknowledgement, once for each reader. Two different programs can no longer overwrite each other while both are connected.
+
+## What is left, under the plain name only
+
+- Behind a proxy to the Unix socket, a late write lands if the successor is the same program, has only read, or has left.
+- A killed reader ends a TCP engine that then overwrites what it read, unless the engine had displaced it before.
+- Behind a TCP proxy, a late write lands on what a connected successor has only read. That successor then cannot write, unless it is a mapped device or loses its connection first.
+  Before, that write was dropped: this is the price of the first pair.
