@@ -290,6 +290,27 @@ def test_a_busy_device_grows_and_a_crash_meanwhile_hangs_none(lab, guest):
         guest.wait_for(f"dd if={device} of=/dev/null iflag=direct count=1")
 
 
+@pytest.mark.parametrize("guest", ["6.1"], indirect=True)
+def test_a_database_on_two_shards_changes_neither_after_an_error(lab, guest):
+    lab.up(hosts=1, standby_nodes=1, shards_per_host=2, databases=2, disks="ext4",
+           disk_size="512MiB", volume_size="16MiB", journal_size="8MiB", no_start=True)
+    swap = {"db000.data": "db001.data", "db001.data": "db000.data"}
+    lab.config.write_text(re.sub(r"db00.\.data", lambda name: swap[name[0]],
+                                 lab.config.read_text()))
+    map_from_outside(lab, guest)
+    guest.boot()
+    guest.wait_for("systemctl is-active tidemark-database@db000.target")
+    # An engine that does not stop, and that answers an error of its log by writing a page.
+    guest.run("""(set +e; exec 3</dev/tidemark/db000.log 4</dev/tidemark/db000.data
+        while dd if=/dev/urandom of=/dev/fd/3 bs=4K count=1 oflag=direct; do >/run/logs; done
+        dd if=/dev/urandom of=/dev/fd/4 bs=4K count=1 oflag=direct
+        >/run/ended) &>/dev/null &""")
+    guest.wait_for("test -e /run/logs")
+    run("chattr", "+i", lab.dir / "data/east-0/shards/mbx000/journal")
+    guest.wait_for("test -e /run/ended")
+    assert lab.connect("east", "db000.data").pread(4096, 0) == bytes(4096)
+
+
 @pytest.fixture
 def large_sectors(tmp_path):
     """Two devices of 64 MiB with sectors of 4 KiB."""

@@ -55,32 +55,57 @@ std::string device_of(const std::string& export_name) {
 // Unlike other clients, the kernel can be told of a new size on the connection that it has.
 class Desk::Attachment : public source::ForwardingExport {
  public:
-  using ForwardingExport::ForwardingExport;
+  Attachment(std::shared_ptr<nbd::Export> inner, std::shared_ptr<bool> is_broken)
+      : ForwardingExport(inner), first_(std::move(inner)), is_broken_(std::move(is_broken)) {}
 
+  bool is_for_a_device() const override { return true; }
+
+  void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
+    inner().read(offset, length, unless_closed(std::move(done)));
+  }
   // Linux 6.1 has no other way to zero a range than to write it, and later ones often choose that.
   // A new ext4 would so take a sixty-fourth of its volume, in every copy.
   void write(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
     is_hole(data) ? zero(offset, data.size(), fua, std::move(done))
-                  : inner().write(offset, data, fua, std::move(done));
+                  : inner().write(offset, data, fua, unless_closed(std::move(done)));
   }
   void write_lent(std::uint64_t offset, ByteView data, bool fua, Callback<Status> done) override {
     is_hole(data) ? zero(offset, data.size(), fua, std::move(done))
-                  : inner().write_lent(offset, data, fua, std::move(done));
+                  : inner().write_lent(offset, data, fua, unless_closed(std::move(done)));
+  }
+  void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
+    inner().zero(offset, length, fua, unless_closed(std::move(done)));
   }
 
   void widen(std::shared_ptr<nbd::Export> now) {
     if (now->size() > size()) forward_to(std::move(now));
   }
   // A flush fails at once when the export has been closed. One that waits is not sent again.
-  bool is_broken() {
-    if (std::exchange(*has_failed_, std::nullopt).has_value()) {
-      flush([has_failed = has_failed_](const Status& flushed) { *has_failed = !flushed; });
-    }
-    return has_failed_->value_or(false);
+  void probe() {
+    if (std::exchange(*is_probing_, true)) return;
+    flush([is_probing = is_probing_, is_broken = is_broken_](const Status& flushed) {
+      *is_probing = false;
+      *is_broken |= !flushed;
+    });
   }
 
  private:
-  std::shared_ptr<std::optional<bool>> has_failed_ = std::make_shared<std::optional<bool>>(false);
+  template <typename T>
+  Callback<Result<T>> unless_closed(Callback<Result<T>> done) {
+    return [volume = first_, is_broken = is_broken_,
+            done = std::move(done)](Result<T> got) mutable {
+      if (got) return done(std::move(got));
+      volume->flush([is_broken, error = got.error(), done = std::move(done)](Status open) mutable {
+        *is_broken |= !open;
+        if (!open) error.code = nbd::kNoAnswer;
+        done(std::unexpected(error));
+      });
+    };
+  }
+
+  std::shared_ptr<nbd::Export> first_;  // It is closed when any that has widened it is.
+  std::shared_ptr<bool> is_broken_;
+  std::shared_ptr<bool> is_probing_ = std::make_shared<bool>(false);
 };
 
 Desk::Desk(env::Env env, const config::Config& config, const std::string& node, node::Host& host,
@@ -136,9 +161,28 @@ Result<std::shared_ptr<nbd::Export>> Desk::open(const std::string& name) {
   }
   auto opened = exports_.open(plain);
   TRY(opened);
-  auto attachment = std::make_shared<Attachment>(std::move(*opened));
-  attachments_[device_of(plain)] = attachment;
+  auto is_broken = std::make_shared<bool>(false);
+  auto attachment = std::make_shared<Attachment>(std::move(*opened), is_broken);
+  attachments_[device_of(plain)] = {attachment, is_broken};
   return attachment;
+}
+
+proto::Volume::Connection Desk::connection_of(const std::string& device) {
+  const auto found = attachments_.find(device);
+  if (found == attachments_.end()) return proto::Volume::NONE;
+  const Attached& attached = found->second;
+  if (const auto attachment = attached.attachment.lock()) {
+    attachment->probe();
+    return *attached.is_broken ? proto::Volume::BROKEN : proto::Volume::LIVE;
+  }
+  if (*attached.is_broken) {
+    const auto links = read_devices_();
+    if (!links || std::ranges::count(links->devices, device, &Device::name) > 0) {
+      return proto::Volume::BROKEN;
+    }
+  }
+  attachments_.erase(found);
+  return proto::Volume::NONE;
 }
 
 std::optional<proto::Volume> Desk::describe(const std::string& name) {
@@ -151,12 +195,11 @@ std::optional<proto::Volume> Desk::describe(const std::string& name) {
   proto::Volume volume;
   volume.set_name(device_of(name));
   volume.set_database(volume_of(name)->database);
-  if (const auto attachment = attachments_[volume.name()].lock()) {
-    const bool is_broken = attachment->is_broken();
-    volume.set_connection(is_broken ? proto::Volume::BROKEN : proto::Volume::LIVE);
-    if (opened && !is_broken) attachment->widen(*opened);
-  }
+  volume.set_connection(connection_of(volume.name()));
   if (!opened) return volume;
+  if (volume.connection() == proto::Volume::LIVE) {
+    attachments_.at(volume.name()).attachment.lock()->widen(*opened);
+  }
   volume.set_export_name(name_for_kernel(name));
   volume.set_size((*opened)->size());
   return volume;

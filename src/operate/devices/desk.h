@@ -3,6 +3,9 @@
 //
 // A device keeps its cache across a new connection, so the kernel's name for an export also holds
 // the epoch and the volume's birth, and an earlier one is refused.
+//
+// No device gets an error because its export was closed: its database may have others that still
+// work. Its connection ends instead, so it waits for the mapper.
 #pragma once
 
 #include <map>
@@ -28,11 +31,16 @@ class Desk : public nbd::Catalog {
 
  private:
   class Attachment;
+  struct Attached {
+    std::weak_ptr<Attachment> attachment;
+    std::shared_ptr<bool> is_broken;  // Outlasts the connection.
+  };
 
   void answer(wire::CallerId caller, const proto::Request& request);
   Status describe_release(const proto::Request& order, proto::Report& report) const;
   Status check_running() const;
   std::optional<proto::Volume> describe(const std::string& name);
+  proto::Volume::Connection connection_of(const std::string& device);
   const config::Volume* volume_of(const std::string& name) const;
   std::string name_for_kernel(const std::string& name) const;
 
@@ -41,7 +49,7 @@ class Desk : public nbd::Catalog {
   node::Host& host_;
   nbd::Catalog& exports_;
   std::function<Result<Links>()> read_devices_;
-  std::map<std::string, std::weak_ptr<Attachment>> attachments_;  // By the device's name.
+  std::map<std::string, Attached> attachments_;  // By the device's name.
   std::map<wire::CallerId, proto::Request> releasers_;
   std::map<wire::CallerId, proto::Request> mappers_;  // With what each said last.
   wire::Callers<proto::Request> callers_;

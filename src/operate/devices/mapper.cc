@@ -9,6 +9,9 @@ namespace {
 
 using proto::Volume;
 
+// For an engine to let go of a device that has ended. One that waits for that device never will.
+constexpr Nanos kPatience = 5s;
+
 bool is_of_drill(const std::string& name) { return name.starts_with(kDrillFolder); }
 
 std::uint64_t sector_of(const Volume& volume) {
@@ -82,6 +85,7 @@ Status Mapper::follow(const proto::Report& report) {
     return !is_chosen(target) &&
            (!databases.contains(target) || databases.at(target).successors.empty());
   });
+  std::erase_if(winding_up_since_, [&](const auto& one) { return !databases.contains(one.first); });
   std::vector<std::string> to_start;
   for (auto& [target, database] : databases) {
     const bool is_released =
@@ -104,23 +108,29 @@ Status Mapper::give_up(const std::set<std::string>& served_elsewhere) {
   const auto devices = devices_.list();
   TRY(devices);
   Status outcome;
-  for (const Device& device : *devices) {
-    if (!served_elsewhere.contains(device.name)) continue;
-    if (Status ended = end(device, "another node serves it"); !ended) outcome = std::move(ended);
+  for (auto& [target, database] : by_target(*devices, {})) {
+    Reasons ended;
+    for (const auto& [name, device] : database.devices) {
+      if (served_elsewhere.contains(name)) ended[name] = "another node serves it";
+    }
+    if (ended.empty()) continue;
+    if (Status cut = cut_off(target, database, ended); !cut) outcome = std::move(cut);
   }
   return outcome;
 }
 
 // True if the database can run.
 Result<bool> Mapper::follow(const std::string& target, Database& database, bool is_released) {
-  TRY(remove_what_ended(database));
+  const auto is_winding_up = wind_up(target, database);
   TRY(keep_connected(database));  // A stopping engine still writes.
+  TRY(is_winding_up);
+  if (*is_winding_up) return false;
   if (is_released || !database.successors.empty()) {
     TRY(release(target, database, is_released));
     return false;
   }
   for (const auto& [name, device] : database.devices) TRY(devices_.keep(device));
-  TRY(grow(database));
+  TRY(grow(target, database));
   // A database at rest needs no word from systemd.
   const bool has_work = owed_[target].start || database.devices.size() < database.volumes.size();
   if (owed_[target].stop || (has_work && targets_.is_stopping(target))) return false;
@@ -135,43 +145,68 @@ Result<bool> Mapper::follow(const std::string& target, Database& database, bool 
   return is_whole;
 }
 
-Status Mapper::remove_what_ended(Database& database) {
-  for (const auto& [name, device] : std::map(database.devices)) {
-    const auto volume = database.volumes.find(name);
-    const auto reason = end_of(device, volume == database.volumes.end() ? nullptr : volume->second);
-    if (reason.empty()) continue;
-    TRY(end(device, reason));
-    database.devices.erase(name);
+// True while the database has a device that has ended.
+Result<bool> Mapper::wind_up(const std::string& target, Database& database) {
+  Reasons ended;
+  for (const auto& [name, device] : database.devices) {
+    const std::string_view reason = end_of(device, database.volume(name));
+    if (!reason.empty()) ended[name] = reason;
   }
-  return {};
+  if (ended.empty()) {
+    winding_up_since_.erase(target);
+    return false;
+  }
+  const auto [since, is_new] = winding_up_since_.try_emplace(target, clock_());
+  if (ended.size() == database.devices.size() || clock_() - since->second >= kPatience) {
+    TRY(cut_off(target, database, ended));
+    return false;
+  }
+  const Status stopping = stop(target, is_of_drill(ended.begin()->first));
+  for (const auto& [name, reason] : ended) {
+    if (is_new) log_.warn("unmapping {}: {}", name, reason);
+    TRY(devices_.release(database.devices.at(name)));
+  }
+  TRY(stopping);
+  return true;
 }
 
-// It does not wait for the target, whose engine may be waiting for this very device.
-Status Mapper::end(const Device& device, std::string_view reason) {
-  Status stopping = stop(device.target, is_of_drill(device.name));
-  TRY(devices_.remove(device));
-  log_.warn("unmapped {}: {}", device.name, reason);
+// As a power cut would. It does not wait for the target, whose engine may be waiting for a device.
+Status Mapper::cut_off(const std::string& target, Database& database, const Reasons& ended) {
+  Status stopping = stop(target, is_of_drill(ended.begin()->first));
+  for (const bool has_ended : {false, true}) {
+    for (const auto& [name, device] : std::map(database.devices)) {
+      if (ended.contains(name) != has_ended) continue;
+      TRY(devices_.remove(device));
+      database.devices.erase(name);
+      log_.warn("unmapped {}: {}", name,
+                has_ended ? ended.at(name) : "its database has lost a device");
+    }
+  }
+  winding_up_since_.erase(target);
   return stopping;
 }
 
 Status Mapper::keep_connected(const Database& database) {
   for (const auto& [name, device] : database.devices) {
-    const Volume& volume = *database.volumes.at(name);
-    if (volume.export_name().empty() || volume.connection() != Volume::NONE) continue;
+    const Volume* volume = database.volume(name);
+    if (!end_of(device, volume).empty()) continue;
+    if (volume->export_name().empty() || volume->connection() != Volume::NONE) continue;
     TRY(devices_.reconnect(device));
     log_.info("reconnected {}", name);
   }
   return {};
 }
 
-Status Mapper::grow(const Database& database) {
+Status Mapper::grow(const std::string& target, Database& database) {
   for (const auto& [name, device] : database.devices) {
     const Volume& volume = *database.volumes.at(name);
     if (volume.connection() != Volume::LIVE || size_of(volume) <= device.size) continue;
     const auto grown = devices_.grow(device, size_of(volume));
     TRY(grown);
     if (grown == Grown::kDone) log_.info("grew {} to {} bytes", name, size_of(volume));
-    if (grown == Grown::kBroken) return end(device, "its node stopped answering as it grew");
+    if (grown == Grown::kBroken) {
+      return cut_off(target, database, {{name, "its node stopped answering as it grew"}});
+    }
   }
   return {};
 }

@@ -68,6 +68,25 @@ TEST_F(DeskOfEast, ADeviceFromBeforeARoundTripIsRefusedThoughNoWriteWasLost) {
   EXPECT_FALSE(desk->open(before.name()));
 }
 
+TEST_F(DeskOfEast, ADeviceGetsNoErrorFromAClosedExportAndTheMapperHearsOfIt) {
+  const Volume volume = first_volume();
+  links.devices = {{.name = volume.name(), .node = "east-0"}};
+  auto attached = desk->open(volume.export_name());
+  ASSERT_OK(attached);
+  ASSERT_OK(cluster.switch_over("west"));
+  std::vector<int> codes;
+  const auto note = [&](const auto& got) { codes.push_back(got ? 0 : got.error().code); };
+  (*attached)->write(0, Bytes(512, 'x'), false, note);
+  (*attached)->zero(0, 512, false, note);
+  (*attached)->read(0, 512, note);
+  EXPECT_EQ(codes, std::vector(3, nbd::kNoAnswer));
+  attached->reset();
+  ASSERT_OK(cluster.switch_over("east"));
+  EXPECT_EQ(first_volume().connection(), Volume::BROKEN);
+  links.devices.clear();
+  EXPECT_EQ(first_volume().connection(), Volume::NONE);
+}
+
 TEST_F(DeskOfEast, AReleaseWaitsForTheKernelAndEndsWithItsCommand) {
   auto attached = desk->open(first_volume().export_name());
   ASSERT_OK(attached);

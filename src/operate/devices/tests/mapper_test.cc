@@ -36,7 +36,8 @@ class Mapping : public testing::Test, private Devices, private Targets {
     return std::exchange(steps_, {});
   }
   void restart_mapper() {
-    mapper.emplace(static_cast<Devices&>(*this), static_cast<Targets&>(*this), log_);
+    mapper.emplace(static_cast<Devices&>(*this), static_cast<Targets&>(*this), log_,
+                   [this] { return time; });
   }
 
   const std::string target = "tidemark-database@a.target";
@@ -44,6 +45,7 @@ class Mapping : public testing::Test, private Devices, private Targets {
   std::set<std::string> stopping;
   std::set<std::string> running;
   std::set<std::string> mounted;
+  Time time;
   Grown growth = Grown::kDone;
   std::string released_database;
   std::string refused;  // The kernel cannot add this device, or systemd start this target.
@@ -109,7 +111,7 @@ class Mapping : public testing::Test, private Devices, private Targets {
 
  protected:
   std::optional<Mapper> mapper{std::in_place, static_cast<Devices&>(*this),
-                               static_cast<Targets&>(*this), log_};
+                               static_cast<Targets&>(*this), log_, [this] { return time; }};
 };
 
 TEST_F(Mapping, ARestartOfTheNodeIsOnlyAPause) {
@@ -236,9 +238,10 @@ TEST_F(Mapping, AMoveOfTheNewDatabaseNamesADeviceThatTheOldOneStillHas) {
 TEST_F(Mapping, AGrowthThatBrokeRestartsTheDatabase) {
   volumes["a.data"].set_size(2 * kMiB);
   growth = Grown::kBroken;
-  EXPECT_THAT(follow(), ElementsAre("resize a.data", "stop " + target, "remove a.data"));
+  EXPECT_THAT(follow(),
+              ElementsAre("resize a.data", "stop " + target, "remove a.log", "remove a.data"));
   stopping.clear();
-  EXPECT_THAT(follow(), ElementsAre("add a.data", "start " + target));
+  EXPECT_THAT(follow(), ElementsAre("add a.data", "add a.log", "start " + target));
 }
 
 TEST_F(Mapping, AVolumeThatWentBackFailsAndIsMappedAnewOnlyOnceItsEngineHasStopped) {
@@ -282,6 +285,35 @@ TEST_F(Mapping, AShardThatStoppedUnderItsDeviceRestartsTheDatabase) {
   EXPECT_THAT(follow(), ElementsAre("stop " + target, "remove a.data"));
   stopping.clear();
   EXPECT_THAT(follow(), ElementsAre("add a.data", "start " + target));
+}
+
+TEST_F(Mapping, ADeviceThatHasEndedWaitsForItsEngineWhichKeepsTheOthers) {
+  mounted = {"a.data", "a.log"};
+  volumes.erase("a.log");
+  EXPECT_THAT(follow(), ElementsAre("stop " + target));
+  time += 4s;
+  volumes["a.data"].clear_connection();
+  EXPECT_THAT(follow(), ElementsAre("reconnect a.data"));
+  mounted = {"a.data"};
+  EXPECT_THAT(follow(), ElementsAre("remove a.log"));
+  time += 1h;
+  EXPECT_THAT(follow(), IsEmpty());
+}
+
+TEST_F(Mapping, AnEngineThatCannotStopLosesItsSoundDevicesFirst) {
+  mounted = {"a.data", "a.log"};
+  volumes["a.data"].set_connection(Volume::BROKEN);
+  EXPECT_THAT(follow(), ElementsAre("stop " + target));
+  time += 5s;
+  EXPECT_THAT(follow(), ElementsAre("remove a.log", "remove a.data"));
+  EXPECT_THAT(follow(), IsEmpty());
+  stopping.clear();
+  EXPECT_THAT(follow(), ElementsAre("add a.data", "add a.log", "start " + target));
+}
+
+TEST_F(Mapping, WithoutItsNodeADatabaseThatLosesOneDeviceLosesTheOthersFirst) {
+  EXPECT_TRUE(mapper->give_up({"a.data"}));
+  EXPECT_THAT(follow(), ElementsAre("stop " + target, "remove a.log", "remove a.data"));
 }
 
 TEST_F(Mapping, AFencedDatabaseFailsAtOnceAndStaysStopped) {
