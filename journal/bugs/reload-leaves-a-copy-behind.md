@@ -32,4 +32,12 @@ So only one that is frozen loses its turn. Test: `Reload.TheSourceWaitsItsTurnFo
 ## A refused name after a restore (K64)
 
 While an owner starts or is silent, `exports` takes its names from the standby. That learns the new names of a lossy restore only from the owner.
-`TheStandbyGivesNoNameThatARestoreHasEnded` shows the standby's part. The old name opens nothing. To give no name whenever an owner is silent would fail every client that waits for its host.
+The old name opens nothing, and its refusal gives the new one.
+
+**Fix.** Before any volume is renamed, `restore` notes the names that it ends in the source's etcd (`restore/ended_names`). `exports` leaves out a shard for which the standby gives one of them.
+
+**Not chosen.** To give no name whenever an owner is silent would fail every client that waits for its host. To tell the standby needs both of its copies, and a restore must work with one, or none.
+
+**Test.** `EndedNames.HoldEachNameThatTheStandbyStillGives…` replaces `TheStandbyGivesNoNameThatARestoreHasEnded`, which asked the standby itself to know.
+
+**Left.** If the source's etcd is silent too, `exports` takes the standby's word, as before.

@@ -20,18 +20,11 @@ void pass(Cluster& cluster, Nanos time) {
   cluster.world().run_until([] { return false; }, time);
 }
 
-// `on_pulled` is called once all data has crossed.
-Status restore_east(Cluster& cluster, const std::function<void()>& on_pulled = [] {}) {
+Status restore_east(Cluster& cluster) {
   std::optional<Status> outcome;
   const restore::Restoration restoration(
       cluster.console("east").env(), cluster.config(), "east", 0,
       {[](const auto&) { return Status{}; }, [&](Status status) { outcome = std::move(status); }});
-  const restore::Progress& progress = restoration.progress();
-  auto is_pulled = [&] {
-    return outcome || (progress.total_bytes != 0 && progress.passed_bytes == progress.total_bytes);
-  };
-  cluster.world().run_until(is_pulled, 2min);
-  on_pulled();
   cluster.world().run_until([&] { return outcome.has_value(); }, 2min);
   return outcome.value_or(fail("the restore does not end"));
 }
@@ -161,19 +154,5 @@ TEST(KnownBug, ARestoreAwaitsNoCutWhileTheStandInNeedsAWord) {
 }
 
 // `exports` prints those names while the owner starts or is silent.
-TEST(KnownBug, TheStandbyGivesNoNameThatARestoreHasEnded) {
-  Cluster cluster(1, {.shards = 1, .mirrors = config::Mirrors::kOff});
-  ASSERT_OK(cluster.start(kLight));
-  ASSERT_OK(cluster.catch_up());
-  cluster.traffic().client("east", "s0").stay_away();
-  replace_disk(cluster, "east-0");
-  ASSERT_OK(restore_east(cluster, [&] { fake::strand(cluster.network(), "east-0", "west"); }));
-  const std::string life = first_shard_of(cluster, "east-0").lives().at("s0.data");
-  cluster.machine("east-0").kill();
-  status::SiteStatus standby = cluster.desk().look("west");
-  SCOPED_TRACE("the promise");
-  EXPECT_TRUE(!standby.node_of_shard.contains("s0") || standby.coverage.lives["s0.data"] == life);
-}
-
 }  // namespace
 }  // namespace tidemark::simulator

@@ -31,8 +31,3 @@ def test_the_restore_of_a_detached_shard_awaits_no_cut() -> None:
 @shows("K45: a restore waits 30 s or more for a cut that cannot come without `confirm`.")
 def test_a_restore_awaits_no_cut_while_the_stand_in_needs_a_word() -> None:
     check_scenario("ARestoreAwaitsNoCutWhileTheStandInNeedsAWord")
-
-
-@shows("K64: just after a lossy restore, `exports` may give a name that is refused.")
-def test_the_standby_gives_no_name_that_a_restore_has_ended() -> None:
-    check_scenario("TheStandbyGivesNoNameThatARestoreHasEnded")

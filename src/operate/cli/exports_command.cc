@@ -8,6 +8,8 @@
 #include "cli/reader.h"
 #include "config/address.h"
 #include "group/placement.h"
+#include "nbd/handshake.h"
+#include "restore/ended_names.h"
 #include "status/orders.h"
 #include "wire/owners.h"
 
@@ -27,6 +29,7 @@ namespace {
 
 struct Options {
   std::string node;
+  bool is_exclusive = false;
 };
 
 const std::string& node_for(const config::Config& config, const status::SiteStatus& site,
@@ -60,6 +63,11 @@ class Witnesses {
     if (!std::ranges::all_of(std::views::keys(config_.shards),
                              std::bind_front(&Witnesses::find, this))) {
       standby_ = session.look_at(config_.other_site(site));
+      using Names = std::set<std::string>;
+      ended_ = session
+                   .await<Result<Names>>(
+                       [&](auto done) { restore::read_ended_names(session.etcd_of(site), done); })
+                   .value_or(Names());
     }
   }
 
@@ -85,7 +93,7 @@ class Witnesses {
                            wire::owner_number(own_.epoch, shard) != 0;
     const bool knows = standby_.role == wire::Role::kStandby && !is_moving &&
                        standby_.epoch.number() == own_.epoch.number() &&
-                       standby_.node_of_shard.contains(shard);
+                       standby_.node_of_shard.contains(shard) && !has_missed_a_restore(shard);
     if (knows) return &standby_;
     // A new group's source waits for its standby. Its names are known once its store is open.
     const bool may_be_new = own != nullptr && own->phase() == Shard::STARTING &&
@@ -105,6 +113,14 @@ class Witnesses {
  private:
   using Shard = admin::proto::ShardStatus;
 
+  bool has_missed_a_restore(const std::string& shard) const {
+    const auto& lives = standby_.coverage.lives;
+    return std::ranges::any_of(config_.shards.at(shard).volumes, [&](const config::Volume& volume) {
+      const std::string life = lives.contains(volume.name) ? lives.at(volume.name) : "";
+      return ended_.contains(status::export_name(volume.name, life));
+    });
+  }
+
   const Shard* on_its_owner(const std::string& shard) const {
     const auto answer = answers_.nodes.find(node_for(config_, own_, config_.shards.at(shard)));
     if (answer == answers_.nodes.end()) return nullptr;
@@ -117,7 +133,8 @@ class Witnesses {
   const config::Config& config_;
   status::Answers answers_;
   status::SiteStatus own_;
-  status::SiteStatus standby_;  // Asked only if an owner cannot tell.
+  status::SiteStatus standby_;   // Asked only if an owner cannot tell.
+  std::set<std::string> ended_;  // The same.
 };
 
 Status print_exports(const Invocation& invocation, const Options& options) {
@@ -161,8 +178,9 @@ Status print_exports(const Invocation& invocation, const Options& options) {
         exported += status::kStaleSuffix;
       }
       const auto life = coverage.lives.find(exported);
-      const std::string full_name =
+      std::string full_name =
           status::export_name(exported, life == coverage.lives.end() ? "" : life->second);
+      if (options.is_exclusive) full_name += nbd::kExclusiveSuffix;
       if (!speaks_json()) fmt::print("{} {}\n", exported, uri_of(node, full_name));
       all.push_back({{"export", full_name},
                      {"uri", uri_of(node, full_name)},
@@ -191,6 +209,8 @@ void add_exports_command(CLI::App& app) {
       app, "exports", "List each volume with its NBD URI",
       [options](const Invocation& invocation) { return print_exports(invocation, *options); });
   command.add_option("--node", options->node, "Only those of this node");
+  command.add_flag("--exclusive", options->is_exclusive,
+                   "URIs for engines: a connection takes its volume from all others");
 }
 
 }  // namespace tidemark::cli

@@ -6,6 +6,7 @@
 #include "base/join.h"
 #include "base/rules.h"
 #include "notes/etcd_note.h"
+#include "restore/ended_names.h"
 #include "restore/later_cut.h"
 #include "restore/old_hosts.h"
 #include "store/block.h"
@@ -387,7 +388,15 @@ void Restoration::lift_revocations() {
   for_each(Which::kLost, lift, &Restoration::begin_partners);
 }
 
-void Restoration::begin_partners() { for_each(Which::kPartners, kBegin, &Restoration::pull); }
+// A partner's volumes are renamed as they begin, and a lost shard's as it is revived.
+void Restoration::begin_partners() {
+  auto begin = [this](Part& part, const auto& done) {
+    note_ended_names(env_.etcd, part.plan, lifetime_.guard([&part, done](const Status& noted) {
+      noted && !part.plan.is_lost ? kBegin(part, done) : done(noted);
+    }));
+  };
+  for_each(Which::kAll, begin, &Restoration::pull);
+}
 
 // A copy that has lost a block's checksum too cannot ask for the block, so both are then pinned at
 // one cut. Not at first: a restore should not depend on a copy that it does not need.
