@@ -58,4 +58,7 @@ The NBD specification asks just that of a server with stricter sizes than the de
 **Cost.** With a journal under 128 MiB, clients must heed the limit. Under 4 MiB it is less than the 1 MiB that the specification recommends. The default has none.
 
 **Tests.** `test_cuts_go_on_and_tear_no_write_that_waits_for_a_full_disk`, `test_the_smallest_journal_refuses_a_longer_write_cleanly_and_qemu_heeds_that` and
-`FrontendTest.AnUnalignedZeroingWaitsForRoom…`. They replace the tests of parts that are named above. The simulator's oracle no longer allows a large write to be torn, and takes an unaligned zeroing as one change.
+`FrontendTest.AnUnalignedZeroingWaitsForRoom…`. They replace the tests of parts that are named above. The simulator's oracle allowed a large write to be torn at any 2 KiB, and now only between records.
+
+**A wrong guess.** At first the oracle allowed no tear at all. Seed 66 then showed a local copy with only the first record of an unanswered write. Copies and mirrors take records, not requests, so a node's death can still leave
+that much of a write that was never answered. The volume then really holds it, and cuts copy the volume.

@@ -3,6 +3,7 @@
 #include "base/join.h"
 #include "nbd/widener.h"
 #include "store/block.h"
+#include "store/store.h"
 #include "wire/owners.h"
 
 namespace tidemark::simulator {
@@ -61,7 +62,9 @@ class Client::Wire final : public nbd::Export {
   void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
     client_.send_zero({volume_, offset, length}, fua, std::bind_front(std::move(done), Status{}));
   }
-  void as_one(Callback<> changes) override { client_.send_as_one(volume_, std::move(changes)); }
+  void as_one(Callback<> changes) override {
+    client_.is_ready() ? client_.exports_[volume_]->as_one(std::move(changes)) : changes();
+  }
   void flush(Callback<Status> done) override {
     client_.flush(std::bind_front(std::move(done), Status{}));
   }
@@ -341,8 +344,10 @@ void Client::check_widening(Place place, ByteView data) {
 void Client::send_write(Place place, ByteView data, bool fua, Callback<> done) {
   if (!is_ready()) return;
   check_widening(place, data);
-  if (gathered_) return gathered_->push_back({place, Bytes(data), fua, std::move(done)});
-  history_->send(in_image(place), data, oracle_.now());
+  // A copy takes a write a record at a time, so a crash may leave only the first of them.
+  for (std::uint64_t at = 0; at < data.size(); at += store::kMaxRecordPayload) {
+    history_->send(in_image(place) + at, data.substr(at, store::kMaxRecordPayload), oracle_.now());
+  }
   Callback<Status> answered = on_changed(history_->head(), std::move(done));
   nbd::Export& volume = *exports_[place.volume];
   if (data.size() <= kMostUnlentBytes)
@@ -366,32 +371,9 @@ void Client::send_zero(Place place, bool fua, Callback<> done) {
   if (!is_ready()) return;
   const Bytes zeroes(place.length, '\0');
   check_widening(place, zeroes);
-  if (gathered_) return gathered_->push_back({place, {}, fua, std::move(done)});
   history_->send(in_image(place), zeroes, oracle_.now());
   exports_[place.volume]->zero(place.offset, place.length, fua,
                                on_changed(history_->head(), std::move(done)));
-}
-
-// The history has them as one change, so an image with only some of them is wrong.
-void Client::send_as_one(std::size_t volume, Callback<> changes) {
-  gathered_.emplace();
-  changes();
-  std::vector<Change> pieces = *std::exchange(gathered_, std::nullopt);
-  if (pieces.empty()) return;
-  Bytes whole;
-  for (const Change& piece : pieces) {
-    whole.append(piece.data).append(piece.place.length - piece.data.size(), '\0');
-  }
-  history_->send(in_image(pieces.front().place), whole, oracle_.now());
-  const History::Prefix prefix = history_->head();
-  const std::shared_ptr<nbd::Export> to = exports_[volume];
-  to->as_one([&] {
-    for (auto& [place, data, fua, done] : pieces) {
-      Callback<Status> answered = on_changed(prefix, std::move(done));
-      data.empty() ? to->zero(place.offset, place.length, fua, std::move(answered))
-                   : to->write(place.offset, data, fua, std::move(answered));
-    }
-  });
 }
 
 void Client::flush(Callback<> done) {

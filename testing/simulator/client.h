@@ -55,12 +55,10 @@ class Client {
     std::optional<Place> read;
   };
 
-  // As it was given to the widener, or came from it.
+  // As it was given to the widener.
   struct Change {
     Place place;
     Bytes data;  // Empty for zeroes.
-    bool fua = false;
-    Callback<> done;
   };
 
   void poll();
@@ -79,10 +77,9 @@ class Client {
   Callback<Status> on_changed(History::Prefix prefix, Callback<> done);
   // What the widener passes on must be one whole change, in its turn, and alter no other byte.
   void check_widening(Place place, ByteView data);
-  // These four take what the widener passes on.
+  // These three take what the widener passes on.
   void send_write(Place place, ByteView data, bool fua, Callback<> done);
   void send_zero(Place place, bool fua, Callback<> done);
-  void send_as_one(std::size_t volume, Callback<> changes);
   void send_read(Place place, Callback<Result<Bytes>> done);
   // Wraps the handler of a successful answer.
   template <typename T, typename Then>
@@ -108,7 +105,6 @@ class Client {
   std::vector<std::shared_ptr<nbd::Export>> fronts_;  // As a session puts them before those.
   History* history_ = nullptr;                        // Once the part has been read.
   std::list<Change> widening_;                        // Oldest first.
-  std::optional<std::vector<Change>> gathered_;       // Inside send_as_one().
   bool widens_ = true;
   bool is_broken_ = false;
   bool has_met_bad_block_ = false;

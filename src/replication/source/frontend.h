@@ -1,6 +1,6 @@
 // A source shard's reads and writes: puts each in journal order, and answers it once it is
 // durable, a takeover would find it, no other node can have the shard, and no cut holds it.
-// A request enters the journal whole, so no cut or crash parts it. Loop thread only.
+// A request enters the journal whole, so that no cut parts it. Loop thread only.
 #pragma once
 
 #include <deque>
