@@ -171,18 +171,10 @@ proto::Volume::Connection Desk::connection_of(const std::string& device) {
   const auto found = attachments_.find(device);
   if (found == attachments_.end()) return proto::Volume::NONE;
   const Attached& attached = found->second;
-  if (const auto attachment = attached.attachment.lock()) {
-    attachment->probe();
-    return *attached.is_broken ? proto::Volume::BROKEN : proto::Volume::LIVE;
-  }
-  if (*attached.is_broken) {
-    const auto links = read_devices_();
-    if (!links || std::ranges::count(links->devices, device, &Device::name) > 0) {
-      return proto::Volume::BROKEN;
-    }
-  }
-  attachments_.erase(found);
-  return proto::Volume::NONE;
+  const auto attachment = attached.attachment.lock();
+  if (attachment) attachment->probe();
+  if (*attached.is_broken) return proto::Volume::BROKEN;
+  return attachment ? proto::Volume::LIVE : proto::Volume::NONE;
 }
 
 std::optional<proto::Volume> Desk::describe(const std::string& name) {
@@ -249,6 +241,11 @@ void Desk::answer(wire::CallerId caller, const proto::Request& request) {
       auto volume = describe(name);
       const bool is_drill = undo::is_drill_export(name);
       if (!volume || !concerns(request, target_of(volume->database(), is_drill))) continue;
+      // Only the mapper is told of one that has ended. A release would wait for it to end.
+      if (!request.looks_for_users() && volume->connection() == proto::Volume::BROKEN &&
+          attachments_.at(volume->name()).attachment.expired()) {
+        volume->clear_connection();
+      }
       volume->set_sector_bytes(sector_bytes[volume_of(name)->name]);
       *report.add_volumes() = std::move(*volume);
     }

@@ -70,7 +70,6 @@ TEST_F(DeskOfEast, ADeviceFromBeforeARoundTripIsRefusedThoughNoWriteWasLost) {
 
 TEST_F(DeskOfEast, ADeviceGetsNoErrorFromAClosedExportAndTheMapperHearsOfIt) {
   const Volume volume = first_volume();
-  links.devices = {{.name = volume.name(), .node = "east-0"}};
   auto attached = desk->open(volume.export_name());
   ASSERT_OK(attached);
   ASSERT_OK(cluster.switch_over("west"));
@@ -83,8 +82,9 @@ TEST_F(DeskOfEast, ADeviceGetsNoErrorFromAClosedExportAndTheMapperHearsOfIt) {
   attached->reset();
   ASSERT_OK(cluster.switch_over("east"));
   EXPECT_EQ(first_volume().connection(), Volume::BROKEN);
-  links.devices.clear();
-  EXPECT_EQ(first_volume().connection(), Volume::NONE);
+  EXPECT_OK(release_east());
+  attached = desk->open(first_volume().export_name());
+  EXPECT_EQ(first_volume().connection(), Volume::LIVE);
 }
 
 TEST_F(DeskOfEast, AReleaseWaitsForTheKernelAndEndsWithItsCommand) {
