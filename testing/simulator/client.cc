@@ -3,6 +3,7 @@
 #include "base/join.h"
 #include "nbd/widener.h"
 #include "store/block.h"
+#include "store/store.h"
 #include "wire/owners.h"
 
 namespace tidemark::simulator {
@@ -12,9 +13,6 @@ constexpr fake::Delay kPollInterval{1ms, 40ms};
 constexpr Nanos kLongestWait = 1s;
 constexpr Nanos kWaitForMending = 5s;  // Of a read of a bad block, while none is mended.
 constexpr Nanos kRecoveryTime = 4s;    // After a fault in the site, such as a lost neighbour.
-// A write that is too large for a quarter of the journal may be torn, at a multiple of the piece.
-constexpr std::uint64_t kMostUntornBytes = 252 * kKiB;
-constexpr std::uint64_t kTornPieceBytes = 2 * kKiB;
 constexpr std::uint64_t kMostUnlentBytes = 254 * kKiB;
 
 Place block_at(const Part& part, std::uint64_t offset_in_image) {
@@ -25,12 +23,13 @@ Place block_at(const Part& part, std::uint64_t offset_in_image) {
 
 std::uint64_t end_of(const Place& place) { return place.offset + place.length; }
 
-// A long one that is not aligned may go on as its first sector, its last, and the rest:
-// docs/nbd.md.
+// A long one that is not aligned goes on as its first sector, its last, and the rest.
 std::vector<Place> pieces_of_zeroing(const Place& all) {
   using nbd::kSectorBytes;
-  if (all.length <= nbd::kMostBytesInOneGo || (all.offset | all.length) % kSectorBytes == 0)
+  if (nbd::bytes_to_write_for_zeroes(all.offset, all.length) != 0 ||
+      (all.offset | all.length) % kSectorBytes == 0) {
     return {all};
+  }
   const std::uint64_t second = (all.offset / kSectorBytes + 1) * kSectorBytes;
   const std::uint64_t last = (end_of(all) - 1) / kSectorBytes * kSectorBytes;
   return {{all.volume, all.offset, second - all.offset},
@@ -62,6 +61,9 @@ class Client::Wire final : public nbd::Export {
   }
   void zero(std::uint64_t offset, std::uint64_t length, bool fua, Callback<Status> done) override {
     client_.send_zero({volume_, offset, length}, fua, std::bind_front(std::move(done), Status{}));
+  }
+  void as_one(Callback<> changes) override {
+    client_.is_ready() ? client_.exports_[volume_]->as_one(std::move(changes)) : changes();
   }
   void flush(Callback<Status> done) override {
     client_.flush(std::bind_front(std::move(done), Status{}));
@@ -312,8 +314,14 @@ void Client::write(Place place, bool fua, Callback<> done) {
 
 void Client::write_bytes(Place place, const Bytes& data, bool fua, Callback<> done) {
   if (!is_ready()) return;
-  widening_.emplace_back(Place{place.volume, place.offset, data.size()}, data);
-  fronts_[place.volume]->write(place.offset, data, fua, when_changed(std::move(done)));
+  // As qemu does, it sends no more in one request than the export takes.
+  const std::uint64_t most = exports_[place.volume]->max_write_bytes();
+  const auto one_done = join((data.size() + most - 1) / most, when_changed(std::move(done)));
+  for (std::uint64_t at = 0; at < data.size() && is_ready(); at += most) {
+    const ByteView piece = ByteView(data).substr(at, most);
+    widening_.emplace_back(Place{place.volume, place.offset + at, piece.size()}, Bytes(piece));
+    fronts_[place.volume]->write(place.offset + at, piece, fua, one_done);
+  }
 }
 
 void Client::check_widening(Place place, ByteView data) {
@@ -336,10 +344,9 @@ void Client::check_widening(Place place, ByteView data) {
 void Client::send_write(Place place, ByteView data, bool fua, Callback<> done) {
   if (!is_ready()) return;
   check_widening(place, data);
-  const std::uint64_t piece = data.size() > kMostUntornBytes ? kTornPieceBytes : data.size();
-  const std::uint64_t offset = in_image(place);
-  for (std::uint64_t at = 0; at < data.size(); at += piece) {
-    history_->send(offset + at, data.substr(at, piece), oracle_.now());
+  // A copy takes a write a record at a time, so a crash may leave only the first of them.
+  for (std::uint64_t at = 0; at < data.size(); at += store::kMaxRecordPayload) {
+    history_->send(in_image(place) + at, data.substr(at, store::kMaxRecordPayload), oracle_.now());
   }
   Callback<Status> answered = on_changed(history_->head(), std::move(done));
   nbd::Export& volume = *exports_[place.volume];
