@@ -22,3 +22,10 @@ that it was a source. And only a name that returned in the same shard counted as
 cut off hears nothing, so the plan of `reload` now says that `--yes` vouches for its being off.
 
 **Tests:** `RemovedNode.*`.
+
+## With no mirrors, and cut off (N6)
+
+Such a host now answers only on [receipts](../decisions/receipts.md), which no node gives for a node or a shard that its config lacks. One that reaches only etcd reads
+the config there. `reload` waits 4 s for both.
+
+**Tests:** `test_a_removed_host_that_is_cut_off_takes_no_write`, `RemovedNode.AnswersNothingAfterTheReloadIfItReachesOnlyEtcd`.

@@ -22,3 +22,11 @@ host that woke also took the new host's key for the leader's work, took it back,
 **Cost:** with one source copy too, reads now wait while a host reaches neither a mirror nor etcd.
 
 **Tests:** `Lease.IsNeededWithNoLocalCopyToo`, which replaces the half of a test that asserted the fault, and `OldHost.*`.
+
+## With no mirrors (N5)
+
+The operator's word was all that stopped such a host, and the simulator's operator always switched it off, so no seed showed that.
+It now answers only on [receipts](../decisions/receipts.md), and `restore` revokes its run. The word is needed only if a witness is silent.
+
+**Tests:** `OldHost.WithNoSealItAnswersNothingAfterTheRestoreWhomeverItReaches`, and seeds `--with replace-living-host`. `Lease.IsNeededWithoutMirrorsToo`
+replaces a test that asserted the fault.

@@ -39,3 +39,11 @@ Linux tells programs only that it has changed, and only while they run.
 **Cost.** With such a socket, a small synced write each second for each shard that takes writes.
 
 **Test.** `test_a_note_beside_the_socket_tells_an_old_disk_that_nobody_else_can`.
+
+## The answer waits after all
+
+The argument against a receipt was wrong. P4 forbids a write to fail for one other machine, and a shard has four or five witnesses, of which any one will do.
+Each answer now waits for [a receipt](../decisions/receipts.md), which also says what is left.
+
+**Tests:** `Receipts.*` and `tests/hosts/test_unmirrored.py`. The test of K10 as an open bug had a site's only node answer for 5 s with etcd and the link down, which it
+no longer does. Two tests replace it: that this node waits, and that a node with a peer loses no answered write to a reset.

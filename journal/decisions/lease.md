@@ -28,6 +28,7 @@ so one grant is enough. Like a write, an answer needs one for every value that t
   a second, so it now keeps only one open.
 
 Since then, [every mirrored shard has a lease](../bugs/replaced-host-answers.md), and [each read asks a mirror](../bugs/frozen-owner-answers-stale-reads.md).
+A shard that is alone waits for [receipts](receipts.md).
 
 ## What was left
 

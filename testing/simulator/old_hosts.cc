@@ -48,8 +48,7 @@ void live_on(Mayhem& m, Chore& chore, const std::string& old, const Connections&
   fake::Machine& machine = m.cluster.machine(old);
   auto pester_while = [&](const std::function<bool()>& goes_on) {
     for (; machine.is_running() && goes_on(); chore.sleep(kInterval)) {
-      // The seal that fences it is in etcd alone.
-      if (machine.is_paused() || m.rolled_back_etcds.contains(machine.site())) continue;
+      if (machine.is_paused()) continue;
       for (const Connections& all : {connections, connect_to(m, old, m.cluster.hosts().parts())}) {
         for (const auto& [part, volume] : all) {
           if (machine.is_running() && m.cluster.traffic().client(machine.site(), part).is_ready())
@@ -95,7 +94,7 @@ void bring_back_removed_host(Mayhem& m, Chore& chore, const std::string& node, c
   const Nanos started = m.cluster.world().now();
   for (; m.cluster.world().now() < started + 1s; chore.sleep(kInterval)) {
     // It need not give way before it can hear of its removal.
-    if (hosts.troubled_at(site) >= started || m.rolled_back_etcds.contains(site)) return;
+    if (hosts.troubled_at(site) >= started) return;
     for (const auto& [part, volume] : connect_to(m, node, parts))
       expect_no_answer(m, node, part, *volume);
   }

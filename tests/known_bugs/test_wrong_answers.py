@@ -3,15 +3,12 @@
 import os
 import signal
 import time
-from contextlib import suppress
-
-import nbd
 
 from drills import connect
 from expected import may_show, promise, shows
 from harness import Lab, run, wait_until
 from mail_host import PROXY
-from steps import BLOCK, MAIL, comes_true, remove_table, small_lab, without_database
+from steps import BLOCK, MAIL, comes_true, small_lab
 from disks.test_mark_keys import public_cell
 
 
@@ -62,25 +59,3 @@ def test_a_promotion_is_not_repeated_on_a_backup_of_etcd(lab: Lab) -> None:
         found = lab.connect("west", "db000.data").pread(BLOCK, 0)
         with promise():
             assert found == MAIL
-
-
-@shows("N6: an unmirrored host that is cut off takes writes after it was removed.")
-def test_a_removed_host_that_is_cut_off_takes_no_write(lab: Lab) -> None:
-    small_lab(lab, set="replication.mirrors=off")
-    engine = lab.connect("east", "db002.data")
-    lab.isolate("east-2")
-    wait_until(lambda: lab.status("west")["left_behind"], "the host to be left behind")
-    without_database(lab, "db002")
-    remove_table(lab, "shards.mbx002")
-    remove_table(lab, "nodes.east-2")
-    wait_until(lambda: lab.tidemark("reload", site="east", yes=True, without_last_writes=True),
-               "the removal")
-    write = engine.aio_pwrite(MAIL, 0)
-
-    def is_answered() -> bool:
-        with suppress(nbd.Error):
-            engine.poll(100)
-            return engine.aio_command_completed(write)
-        return False
-    with promise():
-        assert not comes_true(is_answered, 20)

@@ -428,6 +428,8 @@ void ConfigKeeper::on_replies(const Replies& replies) {
     consult_etcd(unlike.empty() && running == config_.nodes.size());
   } else if (!is_in_etcd_ && is_accepted(edition_.version()) && predates_the_promotion(edition_)) {
     consult_etcd(false);  // It may have been the only node to get it in time.
+  } else if (replies.empty() && is_source() && rule_holds("a-cut-off-node-asks-etcd")) {
+    consult_etcd(false);  // Its shards may be answering on etcd's receipts.
   }
 }
 

@@ -69,8 +69,10 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
     };
     notebook_.emplace(
         env, self_.data_dir + "/notes",
-        notes::Notebook::Events{is_of_this_site, std::bind_front(&Node::testify, this), wards,
-                                std::bind_front(&Node::give_word, this)});
+        notes::Notebook::Events{
+            is_of_this_site, std::bind_front(&Node::testify, this), wards,
+            std::bind_front(&Node::give_word, this),
+            [this](const std::string& shard) { return config_.shards.contains(shard); }});
     room_.emplace(env, self_.data_dir,
                   RoomToKeep::Events{[this] { return unsaved(); },
                                      [this] { membership_->offers_changed(); }});

@@ -45,6 +45,18 @@ void EtcdNote::begin(std::function<Lsn()> reached) {
   if (!is_busy_) timer_->set(0ns);
 }
 
+void EtcdNote::ask_for_receipt(mirror::Round round) {
+  round_ = round;
+  if (!is_busy_ && key_.is_known() && !std::exchange(is_hurried_, true)) timer_->set(0ns);
+}
+
+void EtcdNote::begin_call() {
+  is_busy_ = true;
+  is_hurried_ = false;
+  wanted_.set_round(std::to_underlying(round_));
+  wanted_.set_asked_at_ns(env_.clock.boot().count());
+}
+
 void EtcdNote::step() {
   if (word_ == Word::kLacks) return;
   if (key_.is_known()) {
@@ -52,17 +64,17 @@ void EtcdNote::step() {
     if (!run_begin_ && store_.has_room(0, 1)) run_begin_ = store_.append_note({});
     if (!run_begin_ || reached_() < *run_begin_) return timer_->set(kJournalWait);
     if (!is_noted()) {
-      is_busy_ = true;
+      begin_call();
       return key_.swap(note_now(), [this](wire::Swap outcome) {
         knows_this_run_ |= outcome == wire::Swap::kDone;
         on_answer();
       });
     }
-    if (env_.clock.steady() < next_read_ || !rule_holds("note-again-when-idle")) {
+    if (!is_hurried_ && (env_.clock.steady() < next_read_ || !rule_holds("note-again-when-idle"))) {
       return timer_->set(interval_);
     }
   }
-  is_busy_ = true;
+  begin_call();
   key_.read([this](const Status&) { on_answer(); });
 }
 
@@ -76,6 +88,10 @@ void EtcdNote::on_answer() {
     note.set_epoch(key_.value().epoch());
     *note.mutable_position() = key_.value().position();
     word_ = weigh(note, store_, epoch_);
+    if (word_ == Word::kHolds && knows_this_run_ && Lsn{note.position().lsn()} >= run_begin_) {
+      wanted_.set_lsn(note.position().lsn());
+      receipt_ = wanted_;
+    }
   }
   word_ = std::max(word_, Word::kUnreachable);
   on_change_();
@@ -88,6 +104,7 @@ mirror::proto::StoredNote EtcdNote::note_now() const {
   note.set_host(writer_.host);
   *note.mutable_position() = ship::to_wire(store_.position(reached_()));
   note.set_files_lag(do_files_lag());
+  note.set_awaits_receipts(awaits_receipts_);
   return note;
 }
 
@@ -106,6 +123,7 @@ bool EtcdNote::note_the_stop() {
 bool EtcdNote::is_noted() const {
   return knows_this_run_ && word_ == Word::kHolds &&
          Lsn{key_.value().position().lsn()} == reached_() &&
+         key_.value().awaits_receipts() == awaits_receipts_ &&
          key_.value().files_lag() == do_files_lag();
 }
 

@@ -2,6 +2,7 @@
 // the journal there.
 #pragma once
 
+#include "mirror/lease.h"
 #include "notes/note_client.h"
 #include "wire/register.h"
 
@@ -36,6 +37,12 @@ class EtcdNote {
   // then on it notes `reached`, which is durable.
   void begin(std::function<Lsn()> reached);
   bool knows_this_run() const { return knows_this_run_; }
+  // As in notes.proto.
+  void set_awaits_receipts(bool awaits) { awaits_receipts_ = awaits; }
+  // What the last call that found or left this run's note has shown. None until one has.
+  const std::optional<mirror::proto::Receipt>& receipt() const { return receipt_; }
+  // Calls etcd at once, unless a call is under way or the last one failed.
+  void ask_for_receipt(mirror::Round round);
   // Notes the present position now. That goes on after this object is destroyed.
   void note_the_end();
   // This run takes no more writes. False once the note says so, or if etcd cannot be given it.
@@ -43,6 +50,7 @@ class EtcdNote {
 
  private:
   void step();
+  void begin_call();
   void on_answer();
   mirror::proto::StoredNote note_now() const;
   bool is_noted() const;
@@ -62,6 +70,11 @@ class EtcdNote {
   bool has_stopped_ = false;
   bool knows_this_run_ = false;
   bool is_busy_ = false;
+  bool awaits_receipts_ = false;
+  bool is_hurried_ = false;
+  mirror::Round round_{};
+  mirror::proto::Receipt wanted_;  // Of the call that is under way.
+  std::optional<mirror::proto::Receipt> receipt_;
   Nanos next_read_{};
   std::unique_ptr<env::Timer> timer_;
 };

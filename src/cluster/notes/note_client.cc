@@ -10,7 +10,6 @@
 namespace tidemark::notes {
 namespace {
 constexpr Nanos kRetryDelay = 50ms;
-constexpr Nanos kReadDelay = 100ms;  // Nobody asks for a note before its machine has started again.
 }  // namespace
 
 Word weigh(const mirror::proto::Note& note, const store::Store& store, std::uint64_t epoch) {
@@ -36,7 +35,7 @@ void NoteClient::aim_at(const std::vector<std::string>& nodes) {
     Line& line = lines_.emplace_back();
     line.statement.who = node;
     line.dialer = std::make_unique<env::Dialer>(
-        env_, kNotebookService, env::ChannelOptions{.read_delay = kReadDelay},
+        env_, kNotebookService, env::ChannelOptions{},
         env::Dialer::Events{[this, &line] { send(line, std::nullopt); },
                             [this, &line](const env::Message& reply) { on_answer(line, reply); },
                             [this, &line](const Error&) {
@@ -55,12 +54,22 @@ void NoteClient::ask_again() {
   }
 }
 
+void NoteClient::redial_the_silent() {
+  for (Line& line : lines_) {
+    if (!line.is_listening) line.dialer->redial(0ns);
+  }
+}
+
 void NoteClient::hang_up() {
   for (Line& line : lines_) line.dialer->aim_at("");
 }
 
 void NoteClient::on_answer(Line& line, const env::Message& message) {
   auto testimony = wire::unpack<mirror::proto::Testimony>(message.head);
+  if (testimony && testimony->has_receipt()) {
+    if (line.is_listening && events_.on_receipt) events_.on_receipt(testimony->receipt());
+    return;
+  }
   if (testimony && testimony->is_receipt()) {
     line.has_receipt = true;
     return events_.on_change();
@@ -114,9 +123,10 @@ std::optional<mirror::proto::Note> NoteClient::furthest_lacked() const {
   return furthest;
 }
 
-void NoteClient::tell(mirror::proto::Note note) {
+void NoteClient::tell(mirror::proto::Note note, std::optional<mirror::proto::Receipt> wanted) {
   if (!note.is_beginning() && !rule_holds("tell-other-nodes")) return;
   told_ = std::move(note);
+  wanted_ = std::move(wanted);
   for (Line& line : lines_) {
     if (line.is_listening) send(line, told_);
   }
@@ -139,6 +149,10 @@ std::optional<mirror::proto::Readiness> NoteClient::readiness_of(const std::stri
   return std::nullopt;
 }
 
+bool NoteClient::is_anyone_listening() const {
+  return std::ranges::any_of(lines_, &Line::is_listening);
+}
+
 bool NoteClient::has_a_receipt() const { return std::ranges::any_of(lines_, &Line::has_receipt); }
 
 bool NoteClient::has_all_receipts() const {
@@ -152,10 +166,12 @@ void NoteClient::send(Line& line, const std::optional<mirror::proto::Note>& note
   request.set_shard(question_.shard);
   if (note) {
     *request.mutable_note() = *note;
+    if (wanted_) *request.mutable_wants_receipt() = *wanted_;
   } else {
     request.set_epoch(question_.epoch);
     request.set_will_tell(question_.will_tell);
     request.set_owner_number(question_.owner.number());
+    request.set_is_of_the_disk(question_.is_of_the_disk);
     request.set_trusts_seal(trusts_seal_);
   }
   line.dialer->send(wire::pack(request));

@@ -23,12 +23,14 @@ class NoteClient {
     std::uint64_t epoch = 0;
     std::function<Word(const mirror::proto::Note&)> weigh;
     bool will_tell = false;
-    wire::Owner owner;  // The teller. An epoch with a later one counts as higher.
+    wire::Owner owner;            // The teller. An epoch with a later one counts as higher.
+    bool is_of_the_disk = false;  // As in notes.proto.
   };
-  // Neither may destroy this object.
+  // None may destroy this object.
   struct Events {
     Callback<> on_change;
     Callback<wire::Epoch> on_higher_epoch;  // If unset, such an answer counts like any other.
+    Callback<const mirror::proto::Receipt&> on_receipt;
   };
 
   NoteClient(env::Env env, Question question, const std::vector<std::string>& nodes, Events events);
@@ -36,6 +38,7 @@ class NoteClient {
   // Keeps the lines to those of `nodes` that it has.
   void aim_at(const std::vector<std::string>& nodes);
   void ask_again();
+  void redial_the_silent();
   void say_seal_is_trusted() { trusts_seal_ = true; }  // With each later question.
   void hang_up();                                      // Keeps the answers that it has.
   void weigh_again();                                  // Those answers.
@@ -44,8 +47,9 @@ class NoteClient {
   std::vector<mirror::proto::Tail> fenced_tails() const;
   std::optional<mirror::proto::Readiness> readiness_of(const std::string& node) const;
 
-  // `note` is durable at the disk. No write waits for this.
-  void tell(mirror::proto::Note note);
+  // `note` is durable at the disk. Each who takes it sends `wanted` back.
+  void tell(mirror::proto::Note note, std::optional<mirror::proto::Receipt> wanted = {});
+  bool is_anyone_listening() const;
   // All who have answered have saved a note of this run.
   bool has_all_receipts() const;
   bool has_a_receipt() const;
@@ -68,6 +72,7 @@ class NoteClient {
   Events events_;
   std::list<Line> lines_;
   std::optional<mirror::proto::Note> told_;
+  std::optional<mirror::proto::Receipt> wanted_;
   bool trusts_seal_ = false;
 };
 

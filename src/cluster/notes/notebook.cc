@@ -28,6 +28,15 @@ Status replace_file(env::Disk& disk, const std::string& path, ByteView content) 
   return disk.sync_folder(path.substr(0, path.rfind('/')));
 }
 
+bool is_before(const mirror::proto::Note& a, const mirror::proto::Note& b) {
+  return std::pair(a.epoch(), a.position().lsn()) < std::pair(b.epoch(), b.position().lsn());
+}
+
+bool is_same(const mirror::proto::Note& a, const mirror::proto::Note& b) {
+  return !is_before(a, b) && !is_before(b, a) &&
+         a.position().incarnation() == b.position().incarnation();
+}
+
 }  // namespace
 
 Notebook::Notebook(env::Env env, std::string path, Events events)
@@ -45,6 +54,7 @@ Notebook::Notebook(env::Env env, std::string path, Events events)
            [this](wire::CallerId caller, const mirror::proto::ToNotebook& request, const Bytes&) {
              if (request.version() != kNotebookVersion) return callers_.drop(caller);
              if (request.wants_word()) return give_word(caller);
+             if (request.has_revocation()) return revoke(caller, request);
              if (request.note().is_beginning()) return take_beginning(caller, request);
              request.has_note() ? take_note(caller, request) : answer(caller, request);
            }}) {
@@ -84,6 +94,10 @@ void Notebook::answer(wire::CallerId caller, const mirror::proto::ToNotebook& qu
       std::ssize(tellers_) < kMaxNotes) {
     tellers_[question.shard()] = caller;
   }
+  if (question.will_tell() && !is_superseded && is_node(caller, false) &&
+      question.epoch() == testimony.epoch().number() && events_.has_shard(question.shard())) {
+    far_tellers_[question.shard()] = {caller, question.epoch()};
+  }
   if (question.trusts_seal() && is_node(caller, true) && std::ssize(watched_) < kMaxNotes) {
     watched_[question.shard()] = question.epoch();
   }
@@ -95,6 +109,13 @@ void Notebook::answer(wire::CallerId caller, const mirror::proto::ToNotebook& qu
       is_node(caller, false) &&
       std::ranges::count(testimony.notes(), question.epoch(), &mirror::proto::Note::epoch) == 0) {
     *testimony.add_notes() = begun->second;
+  }
+  const auto far = notes_.far().find(question.shard());
+  if (far != notes_.far().end() && far->second.epoch() == question.epoch() &&
+      question.is_of_the_disk() && is_node(caller, false) &&
+      std::ranges::all_of(testimony.notes(),
+                          [&](const auto& held) { return is_before(held, far->second); })) {
+    *testimony.add_notes() = far->second;
   }
   const auto known = notes_.by_shard().find(question.shard());
   if (known != notes_.by_shard().end() && known->second.epoch() >= question.epoch()) {
@@ -169,17 +190,61 @@ void Notebook::take_from_etcd(const std::string& shard, const mirror::proto::Sto
 }
 
 void Notebook::take_note(wire::CallerId caller, const mirror::proto::ToNotebook& request) {
+  if (!is_node(caller, true)) return take_far_note(caller, request);
   const auto teller = tellers_.find(request.shard());
-  if (teller == tellers_.end() || teller->second != caller) return;
+  if (teller == tellers_.end()) return;
+  if (teller->second != caller) return callers_.drop(caller);  // It asks again, and is judged.
+  send_receipt(caller, request);
   mirror::proto::Note& note = (*notes_.mutable_by_shard())[request.shard()];
   if (note.position().incarnation() != request.note().position().incarnation()) {
     owed_receipts_.push_back(caller);
   }
+  const bool is_news =
+      notes_.mutable_from_etcd()->erase(request.shard()) > 0 || !is_same(note, request.note());
   note = request.note();
-  notes_.mutable_from_etcd()->erase(request.shard());
   watched_[request.shard()] = note.epoch();
-  is_changed_ = rule_holds("save-the-notes");
+  is_changed_ |= is_news && rule_holds("save-the-notes");
   if (!rest_timer_->is_set() || !owed_receipts_.empty()) save();
+}
+
+void Notebook::take_far_note(wire::CallerId caller, const mirror::proto::ToNotebook& request) {
+  const auto teller = far_tellers_.find(request.shard());
+  if (teller == far_tellers_.end() || !is_node(caller, false)) return;
+  const auto [last, epoch] = teller->second;
+  if (request.note().epoch() != epoch) return;
+  if (last != caller) return callers_.drop(caller);
+  send_receipt(caller, request);
+  mirror::proto::Note& note = (*notes_.mutable_far())[request.shard()];
+  is_changed_ |= !is_same(std::exchange(note, request.note()), request.note());
+  if (!rest_timer_->is_set()) save();
+}
+
+void Notebook::send_receipt(wire::CallerId caller, const mirror::proto::ToNotebook& request) {
+  if (!request.has_wants_receipt() || !events_.has_shard(request.shard())) return;
+  mirror::proto::Testimony answer;
+  *answer.mutable_receipt() = request.wants_receipt();
+  callers_.send(caller, wire::pack(answer));
+}
+
+// One that comes late finds the restored disk's note, and leaves that alone.
+void Notebook::revoke(wire::CallerId caller, const mirror::proto::ToNotebook& request) {
+  if (!callers_.peer(caller).is_operator) return callers_.drop(caller);
+  const mirror::proto::Revocation& order = request.revocation();
+  if (!order.has_note()) {
+    mirror::proto::Testimony ready;
+    ready.set_is_receipt(true);
+    return callers_.send(caller, wire::pack(ready));
+  }
+  auto& notes = order.is_far() ? *notes_.mutable_far() : *notes_.mutable_by_shard();
+  if (mirror::proto::Note& note = notes[request.shard()]; is_before(note, order.note())) {
+    note = order.note();
+    if (const auto teller = tellers_.extract(request.shard())) callers_.drop(teller.mapped());
+    if (const auto teller = far_tellers_.extract(request.shard()))
+      callers_.drop(teller.mapped().first);
+  }
+  owed_receipts_.push_back(caller);
+  is_changed_ = true;
+  save();
 }
 
 void Notebook::take_beginning(wire::CallerId caller, const mirror::proto::ToNotebook& request) {

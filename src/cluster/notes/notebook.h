@@ -1,6 +1,6 @@
 // What one node knows of other nodes' source disks, and the service that answers for it: see
 // witnesses.h. A beginning and the first note of a disk's run are saved at once, and later ones
-// within a second.
+// within a second. A receipt for a note leaves at once; see receipts.h.
 //
 // A node that is cut off from its peers can still unseal and answer. So while one is out of touch,
 // they copy its position from etcd, and save that at once: etcd may go back.
@@ -26,6 +26,7 @@ class Notebook {
     std::function<std::vector<std::string>()> wards;  // The shards whose peer this node is.
     // As in source/confirmation.h.
     std::function<void(bool is_for_this_site, Callback<mirror::proto::Testimony>)> give_word;
+    std::function<bool(const std::string& shard)> has_shard;  // The config.
   };
 
   // Loads the file at `path`, which blocks.
@@ -37,6 +38,9 @@ class Notebook {
   void give_word(wire::CallerId caller);
   void give_word_to_the_other_site();
   void take_note(wire::CallerId caller, const mirror::proto::ToNotebook& request);
+  void take_far_note(wire::CallerId caller, const mirror::proto::ToNotebook& request);
+  void send_receipt(wire::CallerId caller, const mirror::proto::ToNotebook& request);
+  void revoke(wire::CallerId caller, const mirror::proto::ToNotebook& request);
   void take_beginning(wire::CallerId caller, const mirror::proto::ToNotebook& request);
   void read_etcd();
   void take_from_etcd(const std::string& shard, const mirror::proto::StoredNote& stored);
@@ -49,6 +53,8 @@ class Notebook {
   Events events_;
   mirror::proto::Notes notes_;
   std::map<std::string, wire::CallerId> tellers_;  // Only a shard's last one is believed.
+  // The same for the other site's shards, with the epoch that each may speak of.
+  std::map<std::string, std::pair<wire::CallerId, std::uint64_t>> far_tellers_;
   // With the epoch: shards that have told this process, or whose stand-in has.
   std::map<std::string, std::uint64_t> watched_;
   std::vector<wire::CallerId> owed_receipts_;  // For notes that are not being saved yet.

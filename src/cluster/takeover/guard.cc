@@ -562,6 +562,8 @@ void Guard::on_etcd_answer() {
 
 bool Guard::is_mirrored() const { return binds(registered_) && in_doubt_.empty(); }
 
+bool Guard::rests_on_tails() const { return binds(registered_); }
+
 std::string Guard::sickness() const {
   if (pulse_.is_starved()) return "its processor is starved";
   return disk_.hangs() || (is_displaced_ && !disk_.has_recovered()) ? "its disk hangs" : "";

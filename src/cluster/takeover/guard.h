@@ -69,6 +69,8 @@ class Guard {
   // False when a stand-in may be at work: the shard must then keep out of cuts and off the link.
   bool is_present() const { return is_present_; }
   bool is_mirrored() const;
+  // Every answer waits for a neighbour's tail. If not, it needs notes/receipts.h.
+  bool rests_on_tails() const;
   std::optional<Lsn> last_delivered() const { return last_delivered_; }
   // Whether the key has a value that allows that, or may get one from a swap in doubt.
   bool may_be_handed_over() const;

@@ -27,6 +27,8 @@ constexpr Nanos kPatience = 60s;
 constexpr Nanos kLevellingPatience = 1s;
 constexpr Nanos kPollInterval = 20ms;
 constexpr Nanos kTimeToMissANode = site::kLongestStall + 2s;
+// A lease of 3 s, or two polls in which a node that reaches only etcd finds the config there.
+constexpr Nanos kTimeToStopAnswering = 4s;
 constexpr Nanos kRehearsalInterval = 500ms;
 constexpr Nanos kReminderInterval = 3s;
 constexpr group::Lines::Patience kAnswerPatience{.in_all = 5s};
@@ -84,6 +86,7 @@ class Reload {
          removes_from_a_shard() ? std::array{source_, standby_} : std::array{standby_, source_}) {
       TRY(hand_out(site, *edition));
     }
+    if (may_a_silent_node_serve_) desk_.sleep(kTimeToStopAnswering);
     TRY(conclude(*edition));
     await_following_copies();
     return {};
@@ -395,6 +398,7 @@ class Reload {
       }
       removals_.insert(
           fmt::format("leave the files of shard {} on {} without its last writes", shard, node));
+      may_a_silent_node_serve_ |= !rehearsed_.contains(node);
     }
     return {};
   }
@@ -680,6 +684,7 @@ class Reload {
   group::DatabaseOf database_of_;  // Of those.
   std::uint64_t cut_ = 0;          // The last that is known to be committed.
   bool has_lost_to_the_first_ = false;
+  bool may_a_silent_node_serve_ = false;  // A shard that is removed.
 };
 
 }  // namespace

@@ -148,6 +148,7 @@ void describe(const config::Config& config, const restore::Plan& plan, Nanos now
   }
   say_what_stays(config, plan);
   for (const restore::OldHost& old : plan.old_hosts) {
+    if (!old.must_be_off()) continue;
     fmt::print(
         "{} must be off: it could still answer for shard {}, and those writes would be lost.\n",
         old.host.empty() ? "Any other machine that has run " + old.node : "The host at " + old.host,

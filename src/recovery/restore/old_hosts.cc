@@ -1,5 +1,7 @@
 #include "restore/old_hosts.h"
 
+#include <fmt/ranges.h>
+
 #include "notes/etcd_note.h"
 
 namespace tidemark::restore {
@@ -22,21 +24,36 @@ std::vector<OldHost> find_old_hosts(const Plan& plan,
     if (!note || note->epoch() != shard.epoch || note->host().empty()) {
       hosts.push_back({shard.shard, shard.node, ""});
     } else if (note->host() != shard.host || note->node() != shard.node) {
-      hosts.push_back({shard.shard, note->node(), note->host(), note->node() != shard.node});
+      hosts.push_back({shard.shard, note->node(), note->host(), note->node() != shard.node,
+                       note->awaits_receipts()});
     }
   }
   return hosts;
 }
 
+notes::Revocation::Witnesses witnesses_of(const config::Config& config, const ShardPlan& lost) {
+  const std::string& site = config.nodes.at(lost.node).site;
+  std::vector<std::string> near = config.nodes_of(site);
+  std::erase(near, lost.node);
+  return {std::move(near), config.copies_of(config.shards.at(lost.shard), config.other_site(site))};
+}
+
 Status check_old_hosts(const Plan& plan, const std::set<std::string>& vouched_for) {
   for (const OldHost& old : plan.old_hosts) {
-    if (old.host.empty() || vouched_for.contains(old.node)) continue;
+    if (old.host.empty() || !old.must_be_off() || vouched_for.contains(old.node)) continue;
     if (old.is_former_owner) {
       return fail(
           "nothing was changed: shard {0} was last served by {1}, whose disk may have later writes "
           "than the standby. Start that node. If it is off for good, run `tidemark restore` with "
           "--without-old-host {1}",
           old.shard, old.node);
+    }
+    if (old.can_be_revoked) {
+      return fail(
+          "nothing was changed: shard {} was last served at {}, which could go on answering if it "
+          "still reaches {}. Start what is silent. Or switch that host off, and then run `tidemark "
+          "restore` with --without-old-host {}",
+          old.shard, old.host, fmt::join(old.silent, " or "), old.node);
     }
     return fail(
         "nothing was changed: shard {} was last served at {}, and nothing keeps that host from "

@@ -113,6 +113,10 @@ struct OldHost {
   std::string node;
   std::string host;              // Empty if that is not known.
   bool is_former_owner = false;  // Or else it had the name of the node that is restored.
+  bool can_be_revoked = false;   // Its run is known to wait for receipts.
+  std::set<std::string> silent;  // Nodes that could go on giving it those.
+
+  bool must_be_off() const { return is_former_owner || !can_be_revoked || !silent.empty(); }
 };
 
 struct Plan {

@@ -313,19 +313,38 @@ void Restoration::check_pins() {
     if (++pins_ >= kMostPins) return finish(fail("the standby's committed cut is still moving"));
     return is_outdated ? timer_->set(kPollInterval) : pin();
   }
-  confirm();
+  find_old_hosts();
 }
 
-void Restoration::confirm() {
+OldHost* Restoration::old_host_of(const Part& part) {
+  const auto old = std::ranges::find(plan_.old_hosts, part.plan.shard, &OldHost::shard);
+  return old == plan_.old_hosts.end() ? nullptr : &*old;
+}
+
+void Restoration::find_old_hosts() {
+  auto call_witnesses = [this](Part& part, const auto& done) {
+    OldHost* old = old_host_of(part);
+    if (old == nullptr) return done(Status{});
+    part.revocation.emplace(env_, part.plan.shard, witnesses_of(config_, part.plan), std::nullopt,
+                            [this, old, done](notes::Revocation::Silent silent) {
+                              old->silent = std::move(silent);
+                              old->silent.insert(unrevoked_.begin(), unrevoked_.end());
+                              done(Status{});
+                            });
+  };
   using Notes = std::map<std::string, env::Entry>;
   wire::read_through_stall<Notes>(
       [&etcd = env_.etcd](auto done) { etcd.get_prefix(notes::note_key_of(""), std::move(done)); },
-      lifetime_.guard([this](const Result<Notes>& notes) {
+      lifetime_.guard([this, call_witnesses](const Result<Notes>& notes) {
         if (!notes) return finish(std::unexpected(notes.error()));
-        plan_.old_hosts = find_old_hosts(plan_, *notes);
-        const Status confirmed = events_.confirm(plan_);
-        confirmed ? abandon() : finish(confirmed);
+        plan_.old_hosts = restore::find_old_hosts(plan_, *notes);
+        for_each(Which::kLost, call_witnesses, &Restoration::confirm);
       }));
+}
+
+void Restoration::confirm() {
+  const Status confirmed = events_.confirm(plan_);
+  confirmed ? abandon() : finish(confirmed);
 }
 
 void Restoration::abandon() {
@@ -367,7 +386,33 @@ void Restoration::fence() {
     wire::change_key<mirror::ShardKey>(env_.etcd, mirror::key_of(plan.shard), mirror::kVersion,
                                        edit, done);
   };
-  for_each(Which::kLost, swap, &Restoration::lift_revocations);
+  for_each(Which::kLost, swap, &Restoration::revoke);
+}
+
+// No earlier disk holds the position at which the shard goes on.
+void Restoration::revoke() {
+  auto tell = [this](Part& part, const auto& done) {
+    if (part.plan.loses_because.empty() || !rule_holds("revoke-the-old-run")) return done(Status{});
+    mirror::proto::Note note;
+    note.set_epoch(part.plan.epoch);
+    *note.mutable_position() = position_of(part.incarnation, part.plan.goes_on_at);
+    auto in_etcd = [this, &part, note, done](const notes::Revocation::Silent& silent) {
+      const OldHost* old = old_host_of(part);
+      if (old != nullptr && !old->must_be_off() && !silent.empty()) {
+        unrevoked_.insert(silent.begin(), silent.end());
+        return done(
+            Status(std::unexpected(Error{*silent.begin() + " has stopped answering", kPlanAgain})));
+      }
+      notes::revoke_in_etcd(
+          env_.etcd, part.plan.shard, note,
+          lifetime_.guard([this, done, may_live = old != nullptr](const Status& revoked) {
+            if (may_live) leases_end_at_ = env_.clock.steady() + mirror::kLeaseOutwait;
+            done(revoked);
+          }));
+    };
+    part.revocation.emplace(env_, part.plan.shard, witnesses_of(config_, part.plan), note, in_etcd);
+  };
+  for_each(Which::kLost, tell, &Restoration::lift_revocations);
 }
 
 // Release 0.1.0 revoked a shard's disks, by a note that no run can have made, before it named an
@@ -414,7 +459,15 @@ void Restoration::pull() {
   for_each(Which::kAll, run, &Restoration::finish_partners);
 }
 
-void Restoration::finish_partners() { for_each(Which::kPartners, kFinish, &Restoration::revive); }
+void Restoration::finish_partners() {
+  for_each(Which::kPartners, kFinish, &Restoration::outwait_leases);
+}
+
+void Restoration::outwait_leases() {
+  if (env_.clock.steady() >= leases_end_at_) return revive();
+  timed_step_ = &Restoration::revive;
+  timer_->set(leases_end_at_ - env_.clock.steady());
+}
 
 void Restoration::revive() {
   timed_step_ = &Restoration::await_serving;

@@ -5,6 +5,7 @@
 //   plan     | judges each loss, and pins the standby's cut  | nothing has changed
 //   abandon  | withholds what a past run left, if it must    | the next run withholds the rest
 //   fence    | gives up lost writes, in the shard's etcd key | no earlier disk passes as current
+//   revoke   | tells the witnesses of the run that lost them | an old host answers nothing
 //   pull     | moves what differs                            | the shards are still lost
 //   partners | are made durable, and handed back             | the same
 //   revive   | the lost shards serve                         | those that are left are still lost
@@ -14,6 +15,7 @@
 // be outdated. Destroying it interrupts it.
 #pragma once
 
+#include "notes/revocation.h"
 #include "restore/inquiry.h"
 #include "restore/pull.h"
 
@@ -45,6 +47,7 @@ class Restoration {
     bool uses_both_copies;
     std::uint64_t oldest_view = 0;  // The plan has the newest.
     std::vector<history::proto::Reply> views;
+    std::optional<notes::Revocation> revocation;
   };
   using Step = void (Restoration::*)();
   enum class Which { kLost, kPartners, kAll };
@@ -58,15 +61,19 @@ class Restoration {
   void describe_views();
   void follow_the_cuts();
   void check_pins();
+  void find_old_hosts();
+  OldHost* old_host_of(const Part& part);
   void confirm();
   bool needs_common_cut(const ShardPlan& shard) const;
   void abandon();
   void begin_lost();
   void fence();
+  void revoke();
   void lift_revocations();
   void begin_partners();
   void pull();
   void finish_partners();
+  void outwait_leases();
   void revive();
   void await_serving();
   void succeed() { finish({}); }
@@ -94,6 +101,8 @@ class Restoration {
   int plans_ = 0;
   // Shards that were revived, and then met someone who knew of more. Their seals are worthless.
   std::set<std::string> refused_;
+  notes::Revocation::Silent unrevoked_;  // They answered, and then saved no revocation.
+  Nanos leases_end_at_{};
   std::uint64_t least_backlog_ = UINT64_MAX;
   std::uint64_t delivered_ = 0;
   Nanos patient_until_{};

@@ -46,6 +46,7 @@ void Confirmation::follow_config() {
 }
 
 void Confirmation::take_operators_word() {
+  operators_word_at_ = env_.clock.boot();
   take_word("the operator", is_waived_ ? Nanos::max() : env_.clock.boot() + kOperatorsWordLasts);
 }
 

@@ -40,7 +40,8 @@ class Confirmation {
   bool has_lasting_word() const { return word_until_ == Nanos::max(); }
   bool may_serve() const { return has_word() || is_waived_; }
   void take_operators_word();
-  void note_promotion();  // By the operator, of this site.
+  Nanos operators_word_at() const { return operators_word_at_; }  // By Clock::boot().
+  void note_promotion();                                          // By the operator, of this site.
   void note_serving();
   void follow_config();
 
@@ -67,6 +68,7 @@ class Confirmation {
   Callback<const wire::Epoch&> on_higher_epoch_;
   bool is_waived_;
   Nanos word_until_ = Nanos::min();
+  Nanos operators_word_at_ = Nanos::min();
   // Until then it goes on asking there, so that a deposed site hears of that at the first chance.
   bool has_other_sites_word_ = false;
   std::map<std::string, bool> heard_;  // Nodes of the other site, and whether each had its etcd.

@@ -273,8 +273,21 @@ bool Frontend::needs_sync_mark() const {
 }
 
 Lsn Frontend::answerable() const {
-  return std::min(needs_sync_mark() ? store_->witnessed() : store_->durable(),
-                  guard_ != nullptr ? guard_->answerable() : store_->head());
+  return std::min({needs_sync_mark() ? store_->witnessed() : store_->durable(),
+                   guard_ != nullptr ? guard_->answerable() : store_->head(),
+                   needs_receipts() ? receipts_->answerable() : store_->head()});
+}
+
+bool Frontend::has_lease(mirror::Round round) {
+  if (guard_ == nullptr) return true;
+  return guard_->check_lease(round) && (!needs_receipts() || receipts_->check_lease(round));
+}
+
+mirror::Round Frontend::begin_round() {
+  if (guard_ == nullptr) return {};
+  const mirror::Round round = guard_->begin_round();
+  if (needs_receipts()) receipts_->await(round);
+  return round;
 }
 
 void Frontend::on_store_progress() {

@@ -1,6 +1,6 @@
 // A source shard's reads and writes: puts each in journal order, and answers it once it is
-// durable, a takeover would find it, no other node can have the shard, and no cut holds it.
-// Loop thread only.
+// durable, a takeover would find it or another machine has noted it, no other node can have the
+// shard, and no cut holds it. Loop thread only.
 #pragma once
 
 #include <deque>
@@ -10,6 +10,7 @@
 #include <variant>
 
 #include "nbd/backend.h"
+#include "notes/receipts.h"
 #include "store/store.h"
 #include "takeover/guard.h"
 #include "takeover/switched_gate.h"
@@ -18,16 +19,19 @@ namespace tidemark::source {
 
 class Frontend : public std::enable_shared_from_this<Frontend> {
  public:
-  // Without a gate and a guard, only the store is waited for.
-  Frontend(store::Store& store, takeover::SwitchedGate* gate, takeover::Guard* guard = nullptr)
-      : store_(&store), gate_(gate), guard_(guard) {}
+  // Without a gate and a guard, only the store is waited for. A guard comes with receipts.
+  Frontend(store::Store& store, takeover::SwitchedGate* gate, takeover::Guard* guard = nullptr,
+           notes::Receipts* receipts = nullptr)
+      : store_(&store), gate_(gate), guard_(guard), receipts_(receipts) {}
 
-  // The export may outlive those three, if close() was called before they went.
+  // The export may outlive those four, if close() was called before they went.
   std::shared_ptr<nbd::Export> open(VolumeId volume);
   // The exports of `volume` that are open now read and change nothing more.
   void withdraw(VolumeId volume);
   // Call when the store's marks or the guard's have moved.
   void on_store_progress();
+  // Whether it could answer a request of that round, or of none.
+  bool has_lease(mirror::Round round = {});
   // Fails every request that is not answered yet, and all later ones.
   void close(const Error& reason);
 
@@ -72,12 +76,8 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   std::optional<cut::Ticket> sequence();
   bool needs_sync_mark() const;
   Lsn answerable() const;
-  bool has_lease(mirror::Round round = {}) {
-    return guard_ == nullptr || guard_->check_lease(round);
-  }
-  mirror::Round begin_round() {
-    return guard_ != nullptr ? guard_->begin_round() : mirror::Round{};
-  }
+  bool needs_receipts() const { return guard_ != nullptr && !guard_->rests_on_tails(); }
+  mirror::Round begin_round();
   void show_what_is_vouched_for();
   void answer_under_lease(Pending pending);
   void answer(Pending pending);
@@ -85,6 +85,7 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   store::Store* store_;  // Null once closed.
   takeover::SwitchedGate* gate_;
   takeover::Guard* guard_;
+  notes::Receipts* receipts_;
   Error closed_because_;
   bool is_gathering_ = false;                      // Inside as_one().
   std::map<VolumeId, std::uint64_t> withdrawals_;  // How many there have been.

@@ -29,6 +29,15 @@ group::Placement placement_of(const SourceSite& site, const ship::Terms& terms) 
   return {site.config(), terms.epoch, site.config().shards.at(terms.shard)};
 }
 
+bool has_other_machines(const config::Config& config, const config::Node& node) {
+  auto is_here = [&](const config::Address& member) {
+    return member.host == node.address.host || member.host == "localhost" ||
+           member.host.starts_with("127.") || member.host == "::1";
+  };
+  const std::vector<config::Address>& etcd = config.sites.at(node.site).etcd;
+  return config.nodes_of(node.site).size() > 1 || etcd.size() != 1 || !is_here(etcd.front());
+}
+
 }  // namespace
 
 Primary::Primary(env::Env env, store::Store& store, Events events)
@@ -118,7 +127,8 @@ StartCheck::Site Primary::start_check_site() const {
           etcd_interval(config, kShortestNoteInterval),
           site_->node().site,
           config.other_site(site_->node().site),
-          may_move ? config.partner_of(config.shards.at(terms_.shard), site_->node()) : ""};
+          may_move ? config.partner_of(config.shards.at(terms_.shard), site_->node()) : "",
+          has_other_machines(config, site_->node())};
 }
 
 void Primary::seek_start_check(const Options& options) {
@@ -134,13 +144,17 @@ void Primary::seek_start_check(const Options& options) {
                           [this] { return site_->station().has_operators_word(); },
                           {site_->node().name, site_->host()},
                           [this] { return site_->interim().awaits_rejoin(); },
-                          notes::host_note_path(site_->node(), terms_.shard)},
+                          notes::host_note_path(site_->node(), terms_.shard),
+                          [this] { return site_->confirmation().operators_word_at(); }},
       start_check_site(),
       StartCheck::Events{
           [this] { on_home(); }, [this] { return reached(); }, [this] { serve(); },
           std::move(events_.on_noted), std::move(events_.on_lost), std::move(events_.on_stranded),
           [this](const wire::Epoch& higher) { events_.on_higher_epoch(higher); },
-          std::move(events_.on_short), [this] { return frontend_ && guard_->check_lease(); }});
+          std::move(events_.on_short), [this] { return frontend_ && guard_->check_lease(); },
+          [this] {
+            if (frontend_) frontend_->on_store_progress();
+          }});
 }
 
 // What was never answerable may lie past a seal, and a restore goes on from the seal.
@@ -243,7 +257,7 @@ void Primary::serve() {
   // Its whole site may have gone back, which only the standby can tell.
   if (start_check_->has_started_unheard()) store_.release_adopted_files_warily();
   store_.release_adopted_files();
-  frontend_ = std::make_shared<Frontend>(store_, &gate_, guard_.get());
+  frontend_ = std::make_shared<Frontend>(store_, &gate_, guard_.get(), &start_check_->receipts());
   set_present(guard_->is_present());
   on_answerable();
   events_.on_serving();
@@ -401,7 +415,7 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
   if (frontend_) status.set_exposure(guard_->exposure());
   if (frontend_) status.set_is_mirrored(guard_->is_mirrored());
   if (guard_) status.set_sickness(guard_->sickness());
-  if (frontend_) status.set_holds_writes(!guard_->takes_writes() || !guard_->check_lease());
+  if (frontend_) status.set_holds_writes(!guard_->takes_writes() || !frontend_->has_lease());
   if (sender_) {
     describe_shipping(sender_->status(), status);
     site_->interim().correct(status);
@@ -428,6 +442,15 @@ void Primary::describe(admin::proto::ShardStatus& status) const {
     }
   } else if (start_check_) {
     status::set_problem(status, start_check_->problem());
+  }
+  if (frontend_ && !guard_->rests_on_tails() && !start_check_->receipts().check_lease()) {
+    status::set_problem(
+        status,
+        {status::Code::kWritesHeld,
+         fmt::format(
+             "answers nothing, as it reaches no neighbour, etcd or standby. If you know that "
+             "it has not been replaced or removed, run `tidemark confirm --site {}`",
+             site_->node().site)});
   }
   describe_handover(status);
 }

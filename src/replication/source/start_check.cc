@@ -32,27 +32,37 @@ StartCheck::StartCheck(env::Env env, store::Store& store, Options options, Site 
       began_at_(env.clock.steady()),
       etcd_(env, store, options_.terms.shard, options_.terms.epoch.number(), options_.writer,
             [this] { step(); }),
-      peers_(ask(site_.peers, true)),
+      peers_(ask(site_.peers, [this](const auto& receipt) { receipts_.take_from_peer(receipt); })),
       copies_(ask(options_.past == Past::kJustPromoted ? std::vector<std::string>{} : site_.copies,
-                  false)),
+                  {})),
+      receipts_(env, peers_, etcd_,
+                {[this] { return note_of(events_.reached()); },
+                 [this](OnReceipt on_receipt) {
+                   // NOLINTNEXTLINE(modernize-make-unique): a client cannot be moved.
+                   return std::unique_ptr<notes::NoteClient>(
+                       new notes::NoteClient(ask(site_.copies, std::move(on_receipt))));
+                 },
+                 options_.operators_word_at, [this] { events_.on_receipt(); }}),
       gap_timer_(env.loop.timer([this] { tell(gap_); })),
       timer_(env.loop.timer([this] { step(); })) {
   if (!options_.host_note_path.empty()) {
     host_note_.emplace(env, store, options_.host_note_path, options_.terms.epoch,
                        options_.terms.shard);
   }
-  etcd_.set_interval(site_.note_interval);
+  set_site(site_);
   timer_->set(kTick);
 }
 
-notes::NoteClient StartCheck::ask(const std::vector<std::string>& nodes, bool will_tell) {
+notes::NoteClient StartCheck::ask(const std::vector<std::string>& nodes, OnReceipt on_receipt) {
+  const bool will_tell = on_receipt != nullptr;
   const std::uint64_t epoch = options_.terms.epoch.number();
   auto weigh = [this, epoch](const auto& note) { return notes::weigh(note, store_, epoch); };
   return {env_,
           {options_.terms.shard, epoch, weigh, will_tell,
-           wire::last_move(options_.terms.epoch, options_.terms.shard)},
+           wire::last_move(options_.terms.epoch, options_.terms.shard), true},
           nodes,
-          {[this] { step(); }, [this](const wire::Epoch& later) { give_way(later); }}};
+          {[this] { step(); }, [this](const wire::Epoch& later) { give_way(later); },
+           std::move(on_receipt)}};
 }
 
 void StartCheck::give_way(const wire::Epoch& later) {
@@ -95,6 +105,7 @@ bool StartCheck::has_acceded(bool is_forgotten) {
 void StartCheck::set_site(Site site) {
   site_ = std::move(site);
   peers_.aim_at(site_.peers);
+  receipts_.set_site({!site_.peers.empty(), site_.has_other_machines, site_.copies});
   etcd_.set_interval(site_.note_interval);
 }
 
@@ -129,7 +140,8 @@ std::optional<mirror::proto::Note> StartCheck::shortfall() const {
 
 // Once it is past the hearing, only a loss can change its course.
 void StartCheck::step() {
-  if (stage_ == Stage::kEnded) return;
+  if (stage_ == Stage::kEnded) return receipts_.step();
+  if (!accuser_ && receipts_.does_the_standby_object()) accuser_ = "the standby";
   if (stage_ != Stage::kServing) timer_->set(kTick);
   if (stage_ == Stage::kHearing && ruling().awaited == Awaited::kAnyoneWhoKnowsIt && !worker_) {
     take_operators_word();
@@ -138,6 +150,7 @@ void StartCheck::step() {
   if (now.verdict == Verdict::kLost) {
     const auto owed = now.lacks_what_standby_has ? shortfall() : std::nullopt;
     stage_ = Stage::kEnded;
+    receipts_.end();
     return unless_handed_over([this, owed, who = now.who_knows] {
       owed ? events_.on_short(*owed) : events_.on_lost(who);
     });
@@ -145,12 +158,13 @@ void StartCheck::step() {
   if (stage_ == Stage::kHearing && now.verdict == Verdict::kServe && does_its_host_agree())
     come_home(now.is_new);
   if (stage_ == Stage::kNew) introduce_itself();
-  if (!etcd_.knows_this_run()) return;
+  if (!etcd_.knows_this_run()) return receipts_.step();
   if (!noted_at_) {
     noted_at_ = env_.clock.steady();
     tell(0ns);
     events_.on_noted();
   }
+  receipts_.step();
   // The word may have lapsed since the hearing.
   const bool has_word = took_operators_word_ || options_.is_site_confirmed();
   if (stage_ == Stage::kNoting && has_word && are_peers_told() && !worker_) serve();
@@ -263,10 +277,12 @@ void StartCheck::tell(Nanos gap) {
   if (std::exchange(gap_, gap) > gap) gap_timer_->cancel();
   const Lsn reached = events_.reached();
   if (host_note_) host_note_->tell(reached);
-  if (told_ == reached || gap_timer_->is_set() || site_.nodes.size() == 1) return;
-  told_ = reached;
-  if (gap > 0ns) gap_timer_->set(gap);
-  peers_.tell(note_of(reached));
+  if (told_ != reached && !gap_timer_->is_set()) {
+    told_ = reached;
+    if (gap > 0ns) gap_timer_->set(gap);
+    receipts_.tell();
+  }
+  if (gap == 0ns) receipts_.await(reached);
 }
 
 mirror::proto::Note StartCheck::note_of(Lsn lsn) const {

@@ -13,6 +13,7 @@
 
 #include "notes/etcd_note.h"
 #include "notes/host_note.h"
+#include "notes/receipts.h"
 #include "status/problem.h"
 #include "takeover/accession.h"
 #include "takeover/tail_recovery.h"
@@ -38,6 +39,7 @@ class StartCheck {
     notes::EtcdNote::Writer writer;
     std::function<bool()> awaits_rejoin;
     std::string host_note_path;
+    std::function<Nanos()> operators_word_at;  // As in notes::Receipts.
   };
   struct Site {
     std::vector<std::string> peers;
@@ -47,6 +49,7 @@ class StartCheck {
     std::string name;
     std::string other_name;
     std::string other_owner;  // Its copy in this site, if that has owned the shard or may come to.
+    bool has_other_machines = false;  // As in notes::Receipts.
   };
   // None may destroy the start check.
   struct Events {
@@ -60,6 +63,7 @@ class StartCheck {
     // It lacks what the standby holds, but a silent peer may have that. It must not be forgotten.
     Callback<mirror::proto::Note> on_short;
     std::function<bool()> has_lease;  // False until it serves.
+    Callback<> on_receipt;
   };
 
   StartCheck(env::Env env, store::Store& store, Options options, Site site, Events events);
@@ -68,6 +72,7 @@ class StartCheck {
   void on_store_progress();
   // Tells the peers of reached() at once, unless it did less than `gap` ago.
   void tell(Nanos gap);
+  notes::Receipts& receipts() { return receipts_; }
   void accuse(const std::string& who);  // They have met a position that the disk lacks.
   void note_the_end() { etcd_.note_the_end(); }
   bool note_the_stop() { return etcd_.note_the_stop(); }
@@ -78,7 +83,10 @@ class StartCheck {
  private:
   enum class Stage { kHearing, kHome, kNew, kNoting, kServing, kEnded };
 
-  notes::NoteClient ask(const std::vector<std::string>& nodes, bool will_tell);
+  using OnReceipt = Callback<const mirror::proto::Receipt&>;
+
+  // It will tell those who have an `on_receipt`.
+  notes::NoteClient ask(const std::vector<std::string>& nodes, OnReceipt on_receipt);
   notes::Ruling ruling() const;
   bool lacks_what_it_owes() const;
   std::optional<mirror::proto::Note> shortfall() const;
@@ -118,6 +126,7 @@ class StartCheck {
   std::optional<notes::HostNote> host_note_;
   notes::NoteClient peers_;
   notes::NoteClient copies_;
+  notes::Receipts receipts_;
   std::optional<wire::Register<mirror::ShardKey>> key_;
   std::unique_ptr<takeover::TailRecovery> tail_recovery_;
   std::optional<takeover::Accession> accession_;

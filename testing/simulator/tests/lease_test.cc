@@ -97,12 +97,14 @@ TEST_F(Lease, IsNeededWithNoLocalCopyToo) {
   EXPECT_EQ(ask(5s), 6);
 }
 
-TEST_F(Lease, IsNotNeededWithoutMirrors) {
+TEST_F(Lease, IsNeededWithoutMirrorsToo) {
   for (const int copies : {1, 2}) {
     start(copies, config::Mirrors::kOff);
     cut_off();
     cluster_->run_for(10s);
-    EXPECT_EQ(ask(), 3);
+    EXPECT_EQ(ask(2s), 0);
+    heal();
+    EXPECT_EQ(ask(5s), 6);
   }
 }
 

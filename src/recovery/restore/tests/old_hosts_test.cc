@@ -24,12 +24,54 @@ Status replace_a_host(Rig& rig) {
   return {};
 }
 
-TEST(OldHost, WithNoSealTheOperatorMustSayThatItIsOff) {
+// revoke-the-old-run, others-may-object-to-etcd
+TEST(OldHost, WithNoSealItAnswersNothingAfterTheRestoreWhomeverItReaches) {
+  for (const std::string_view reach : {"peers", "etcd", "standby", "all, and an older etcd"}) {
+    SCOPED_TRACE(reach);
+    Rig rig(1, Mirrors::kOff);
+    ASSERT_OK(rig.cluster().start());
+    rig.stop_clients();
+    fake::Etcd& etcd = rig.cluster().world().etcd("east");
+    const auto volume = rig.open("s3.data").value();
+    rig.run_for(2s);
+    const auto before = etcd.snapshot();
+    const std::string old = rig.hosts().replace_living_machine("east-3");
+    rig.cluster().network().isolate(old);
+    etcd.faults().unreachable_from.insert(old);
+    rig.lose_disk("east-3");
+    rig.run_for(3s);
+    rig.begin(true);
+    ASSERT_TRUE(rig.cluster().world().run_until(
+        [&] { return !rig.is_busy() || rig.progress().moved_bytes > 0; }));
+    rig.run_for(1ms);
+    ASSERT_TRUE(rig.is_busy()) << rig.await_outcome().error().message;
+
+    if (reach.starts_with("all")) etcd.roll_back(before);
+    if (reach.contains("etcd")) etcd.faults().unreachable_from.clear();
+    if (reach != "etcd") rig.cluster().network().rejoin(old);
+    if (reach == "peers") rig.cluster().network().partition(old, "west");
+    if (reach == "standby") rig.cluster().network().partition(old, "east");
+    const auto answers = std::make_shared<int>(0);
+    auto count = [answers](const auto& outcome) { *answers += outcome.has_value() ? 1 : 0; };
+    volume->read(0, 4096, count);
+    volume->write(4096, "mail", true, count);
+    EXPECT_OK(rig.await_outcome());
+    rig.run_for(5s);
+    EXPECT_EQ(*answers, 0);
+  }
+}
+
+TEST(OldHost, WithNoSealAndASilentWitnessTheOperatorMustSayThatItIsOff) {
   Rig rig(1, Mirrors::kOff);
   ASSERT_OK(replace_a_host(rig));
+  rig.cluster().network().tap([](const fake::Network::Route& route, env::Message& message) {
+    if (route.service == "notes" && route.from == "east-operator" && route.to == "east-0")
+      message.head.clear();
+  });
   const Status refused = rig.restore(true);
   ASSERT_FALSE(refused);
   EXPECT_THAT(refused.error().message, testing::HasSubstr("--without-old-host east-3"));
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("still reaches east-0."));
   rig.without_old_hosts = {"east-3"};
   ASSERT_OK(rig.restore(true));
   EXPECT_OK(rig.await_equal_sites());
