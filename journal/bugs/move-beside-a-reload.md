@@ -10,6 +10,8 @@ config, refused. Nobody served for 16 s, or until `move --home` with `move_after
 **Fix.** A node that has judged a reload which removes anything takes no order to move while that command runs. And a rehearsal refuses to take a copy from
 a node to which the shard is being handed.
 
+An owner first said so only until it had sealed, and the leader only once it had named the heir. A rehearsal in the 60 ms between passed. The owner now says so until it steps down.
+
 **Not chosen.** Letting the standby admit a node that has had a copy: the heir would stay on the old config, with no copy of its own.
 
 **Left.** By reading, a dead host's handover that falls due within that 0.4 s is not held back, and nor is a move just after such a reload was killed.

@@ -28,4 +28,7 @@ cut off hears nothing, so the plan of `reload` now says that `--yes` vouches for
 Such a host now answers only on [receipts](../decisions/receipts.md), which no node gives for a node or a shard that its config lacks. One that reaches only etcd reads
 the config there. `reload` waits 4 s for both.
 
+A host that stays in the group does not take a config while a client has a removed volume open, and serves that client on etcd's receipts. Its files get those writes.
+It ends the client once the name is another's, so a reload that brings a removed name back also waits 4 s if a source node is silent.
+
 **Tests:** `test_a_removed_host_that_is_cut_off_takes_no_write`, `RemovedNode.AnswersNothingAfterTheReloadIfItReachesOnlyEtcd`.

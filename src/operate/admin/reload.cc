@@ -68,6 +68,7 @@ class Reload {
     TRY(unchanged(check_adopters()));
     TRY(unchanged(group::check_fits_etcd(next_edition())));
     TRY(unchanged(check_idle_shards_files(etcd)));
+    may_a_silent_node_serve_ |= gives_a_removed_name_away();
     describe();
     if (options_.is_dry_run) return {};
     if (!removals_.empty() && !options_.may_remove) {
@@ -403,6 +404,17 @@ class Reload {
     return {};
   }
 
+  // A node serves a removed volume to its last client, until it hears that the name is another's.
+  bool gives_a_removed_name_away() const {
+    auto has_rehearsed = [this](const std::string& node) { return rehearsed_.contains(node); };
+    if (std::ranges::all_of(config_.nodes_of(source_), has_rehearsed)) return false;
+    const group::DatabaseOf volumes = group::databases_in(config_);
+    const Edition present = latest().value_or(Edition{});
+    return std::ranges::any_of(present.births(), [&](const Edition::Birth& birth) {
+      return birth.is_removed() && volumes.contains(birth.volume());
+    });
+  }
+
   // Nothing opens the journal of a shard that is removed. With no link, it applies that by itself
   // once it is some cuts behind.
   Status await_current_files() {
@@ -684,7 +696,7 @@ class Reload {
   group::DatabaseOf database_of_;  // Of those.
   std::uint64_t cut_ = 0;          // The last that is known to be committed.
   bool has_lost_to_the_first_ = false;
-  bool may_a_silent_node_serve_ = false;  // A shard that is removed.
+  bool may_a_silent_node_serve_ = false;  // What is removed.
 };
 
 }  // namespace

@@ -67,10 +67,14 @@ void Primary::describe_handover(admin::proto::ShardStatus& status) const {
   if (guard_ && !guard_->title_problem().empty()) {
     status::set_problem(status, {status::Code::kNeedsConfirm, guard_->title_problem()});
   }
+  // Until the leader has named the heir, only this node knows that the seal is for a move.
+  if (is_handing_over_) {
+    status.mutable_local_copy()->set_node(heir_);
+    status.mutable_local_copy()->set_is_handing_over(true);
+  }
   // The leader speaks for one that it stands in for.
   if (heir_.empty() || !is_present()) return;
   if (is_paused_) site_->interim().describe_local_copy(terms_.shard, "nothing feeds it", status);
-  status.mutable_local_copy()->set_is_handing_over(is_handing_over_);
   if (!frontend_) return;
   status.mutable_local_copy()->set_obstacle(obstacle_to_handover());
   const std::string rest =

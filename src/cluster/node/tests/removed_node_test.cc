@@ -57,9 +57,13 @@ TEST_F(RemovedNode, AnswersNothingAfterTheReloadIfItReachesOnlyEtcd) {
     const auto volume = group_->host("east-3").open("s3.data").value();
     group_->world.network().isolate("east-3");
     group_->world.run_for(5s);
-    group_->file.shards.erase("s3");
-    if (removes_the_node) group_->file.nodes.erase("east-3");
-    ASSERT_OK(group_->reload({.may_remove = true, .leaves_stale_files = true}));
+    if (removes_the_node) {
+      group_->file.shards.erase("s3");
+      group_->file.nodes.erase("east-3");
+      ASSERT_OK(group_->reload({.may_remove = true, .leaves_stale_files = true}));
+    } else {
+      give_its_volume_away(false, true);
+    }
     const auto is_answered = std::make_shared<bool>(false);
     volume->write(0, "mail", true, [=](const Status& done) { *is_answered = done.has_value(); });
     group_->world.run_for(10s);
