@@ -114,6 +114,8 @@ def test_a_note_beside_the_socket_tells_an_old_disk_that_nobody_else_can(lab: La
     volume = lab.connect("east", "db000.data")
     lab.isolate_source()
     lab.stop("east-etcd")
+    wait_until(lambda: "tidemark confirm" in str(lab.status("east")["problems"]), "the wait")
+    lab.tidemark("confirm", site="east", yes=True)
     lab.snapshot("east-0")
     note = lab.dir / "nbd.mbx000.reached"
     before = note.read_bytes()

@@ -100,7 +100,7 @@ TEST_F(Receipts, TheStandbyTakesThePlaceOfBothAndNoAnswerWaitsForTheLink) {
 
 TEST_F(Receipts, TheOperatorsWordCountsUntilAWitnessIsBack) {
   start(2);
-  cluster_->machine("east-1").pause();
+  cluster_->machine("east-1").power_cut();
   lose_etcd();
   lose_link();
   EXPECT_EQ(ask(5s), 0);
@@ -109,7 +109,7 @@ TEST_F(Receipts, TheOperatorsWordCountsUntilAWitnessIsBack) {
   EXPECT_EQ(ask(200ms), 2 * kAll);
   expect_prompt_answers();
 
-  cluster_->machine("east-1").resume();
+  cluster_->hosts().start("east-1");
   run_for(3s);
   cluster_->machine("east-1").pause();
   EXPECT_EQ(ask(5s), 0);

@@ -387,6 +387,9 @@ TEST_P(Reload, ASwitchoverThatIsRunAgainDoesNotKeepAFirstCopyFromEnding) {
   ASSERT_OK(group.desk().order("east", order));
   EXPECT_FALSE(group.switch_over("west"));
   ASSERT_OK(group.await_protection());
+  ASSERT_OK(group.await("east", [](const status::SiteStatus& source) {
+    return source.coverage.unprotected_volumes.empty();
+  }));
   EXPECT_OK(group.switch_over("west"));
 }
 
