@@ -1,17 +1,10 @@
 """Open bugs that give a wrong answer, on real processes."""
 
-import os
-import signal
 import time
-from contextlib import suppress
 
-import nbd
-
-from drills import connect
 from expected import may_show, promise, shows
-from harness import Lab, run, wait_until
-from mail_host import PROXY
-from steps import BLOCK, MAIL, comes_true, remove_table, small_lab, without_database
+from harness import Lab
+from steps import BLOCK, MAIL, comes_true, small_lab
 from disks.test_mark_keys import public_cell
 
 
@@ -25,24 +18,6 @@ def test_a_group_that_had_no_secret_takes_any_write(lab: Lab) -> None:
     with promise():
         volume.pwrite(crafted, 0)
         assert volume.pread(len(crafted), 0) == crafted
-
-
-@shows("K26: at the Unix socket, a dead client's delayed write lands over its successor's.")
-def test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one(lab: Lab) -> None:
-    small_lab(lab, hosts=1)
-    export, path = lab.exports("east")["db000.data"].split("?socket=")
-    relay = lab.scratch / "relay"
-    proxy = lab.spawn("proxy", "systemd-socket-activate", f"--listen={relay}", PROXY, path)
-    wait_until(lambda: run("nbdinfo", "--size", f"{export}?socket={relay}"), "the proxy")
-    dead = connect(f"{export}?socket={relay}")
-    proxy.send_signal(signal.SIGSTOP)
-    os.waitpid(proxy.pid, os.WUNTRACED)
-    dead.aio_pwrite(b"stale".ljust(BLOCK), 0)  # Its machine then dies, and so closes nothing.
-    successor = lab.connect("east", "db000.data")
-    successor.pwrite(MAIL, 0)
-    proxy.send_signal(signal.SIGCONT)
-    with promise():
-        assert not comes_true(lambda: successor.pread(BLOCK, 0) != MAIL, 10)
 
 
 @may_show("K19: on a backup of etcd, a second promotion drops what the first answered.")
@@ -62,25 +37,3 @@ def test_a_promotion_is_not_repeated_on_a_backup_of_etcd(lab: Lab) -> None:
         found = lab.connect("west", "db000.data").pread(BLOCK, 0)
         with promise():
             assert found == MAIL
-
-
-@shows("N6: an unmirrored host that is cut off takes writes after it was removed.")
-def test_a_removed_host_that_is_cut_off_takes_no_write(lab: Lab) -> None:
-    small_lab(lab, set="replication.mirrors=off")
-    engine = lab.connect("east", "db002.data")
-    lab.isolate("east-2")
-    wait_until(lambda: lab.status("west")["left_behind"], "the host to be left behind")
-    without_database(lab, "db002")
-    remove_table(lab, "shards.mbx002")
-    remove_table(lab, "nodes.east-2")
-    wait_until(lambda: lab.tidemark("reload", site="east", yes=True, without_last_writes=True),
-               "the removal")
-    write = engine.aio_pwrite(MAIL, 0)
-
-    def is_answered() -> bool:
-        with suppress(nbd.Error):
-            engine.poll(100)
-            return engine.aio_command_completed(write)
-        return False
-    with promise():
-        assert not comes_true(is_answered, 20)

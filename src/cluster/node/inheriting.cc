@@ -21,6 +21,7 @@ Status Inheriting::follow() {
   if (stage_ != kNew) return {};
   stage_ = kStoring;
   copy_.env.log.info("{}: was handed over to this node", copy_.shard.name);
+  copy_.disk.history().begin_inheriting();
   store().release_adopted_files_warily();
   *state().mutable_record() = copy_.record;
   state().clear_image();  // The standby has a later one.
@@ -45,6 +46,7 @@ proto::ShardState Inheriting::state_as_owner() const {
   *next.mutable_record() = copy_.record;
   next.set_served_epoch(copy_.epoch());
   next.set_epoch_begin(seal);
+  next.set_may_lack_its_kin(true);
   if (const auto place = promoted_place_of(copy_)) *next.mutable_promoted() = *place;
   *next.mutable_refilled() = state().refilled();
   *next.mutable_layout() = copy_.layout();

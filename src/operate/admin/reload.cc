@@ -27,6 +27,8 @@ constexpr Nanos kPatience = 60s;
 constexpr Nanos kLevellingPatience = 1s;
 constexpr Nanos kPollInterval = 20ms;
 constexpr Nanos kTimeToMissANode = site::kLongestStall + 2s;
+// A lease of 3 s, or two polls in which a node that reaches only etcd finds the config there.
+constexpr Nanos kTimeToStopAnswering = 4s;
 constexpr Nanos kRehearsalInterval = 500ms;
 constexpr Nanos kReminderInterval = 3s;
 constexpr group::Lines::Patience kAnswerPatience{.in_all = 5s};
@@ -50,11 +52,12 @@ std::set<std::string> starting_shards(const status::Answers& answers, bool only_
 class Reload {
  public:
   Reload(Desk& desk, const config::Document& file, ReadLaggingFiles read_lagging_files,
-         ReloadOptions options)
+         FindLostPast find_lost_past, ReloadOptions options)
       : desk_(desk),
         file_(file),
         config_(desk.config()),
         read_lagging_files_(read_lagging_files),
+        find_lost_past_(find_lost_past),
         options_(options),
         lines_(desk.env()) {}
 
@@ -64,8 +67,11 @@ class Reload {
     TRY(unchanged(read_present(etcd)));
     TRY(unchanged(rehearse_patiently()));
     TRY(unchanged(check_adopters()));
+    TRY(unchanged(sign_the_epoch()));
     TRY(unchanged(group::check_fits_etcd(next_edition())));
     TRY(unchanged(check_idle_shards_files(etcd)));
+    note_lost_past();
+    may_a_silent_node_serve_ |= gives_a_removed_name_away();
     describe();
     if (options_.is_dry_run) return {};
     if (!removals_.empty() && !options_.may_remove) {
@@ -73,10 +79,6 @@ class Reload {
     }
     if (must_commit_first()) TRY(unchanged(await_commit()));
     if (is_a_fresh_removal()) TRY(unchanged(await_current_files()));
-    const auto signed_epoch = sign_epoch_again(desk_, source_, before_[source_],
-                                               latest().value_or(Edition{}).signed_epoch());
-    TRY(signed_epoch);
-    signed_epoch_ = *signed_epoch;
     const auto edition = is_present() ? Result<Edition>(*latest()) : accept(etcd);
     TRY(edition);
     // The standby takes only volumes that its config has.
@@ -84,6 +86,7 @@ class Reload {
          removes_from_a_shard() ? std::array{source_, standby_} : std::array{standby_, source_}) {
       TRY(hand_out(site, *edition));
     }
+    if (may_a_silent_node_serve_) desk_.sleep(kTimeToStopAnswering);
     TRY(conclude(*edition));
     await_following_copies();
     return {};
@@ -130,6 +133,23 @@ class Reload {
     if (!before_[source_].nodes.empty()) return {};
     return fail("only the source accepts a config, and no node of site {} answers{}", source_,
                 causes_of(summarize(config_, source_, before_[source_])));
+  }
+
+  // Only nodes speak for an unsigned epoch, and the signature fences whoever has not entered it.
+  Status sign_the_epoch() {
+    const Bytes last = latest().value_or(Edition{}).signed_epoch();
+    const auto signed_epoch = sign_epoch_again(desk_, source_, before_[source_], last);
+    TRY(signed_epoch);
+    signed_epoch_ = *signed_epoch;
+    if (signed_epoch_.empty() || signed_epoch_ == last) return {};
+    const status::Answers& other = before_[standby_];
+    if (!other.nodes.empty() && other.highest.epoch().number() < epoch_) {
+      removals_.insert(fmt::format(
+          "take your word that site {} was promoted to epoch {}, which nobody has signed, and "
+          "fence site {}",
+          source_, epoch_, standby_));
+    }
+    return {};
   }
 
   void note_commit(const status::SiteStatus& status) {
@@ -256,18 +276,19 @@ class Reload {
         removals_.insert("take the shards that this config lacks out of the cuts");
       }
     }
-    note_snapshots();
     return check_copies();
   }
 
-  void note_snapshots() {
-    std::set<std::string> moved;
-    for (const auto& [node, reply] : rehearsed_) {
-      for (const auto& copy : reply.changes().moved_copies()) moved.insert(copy.shard());
-    }
+  void note_lost_past() {
     for (const auto& [site, answers] : before_) {
-      removals_.merge(snapshots_ended_by(config_, site, answers, removed_.volumes, moved));
+      removals_.merge(snapshots_ended_by(config_, site, answers, removed_.volumes));
     }
+    ShardsAndNodes given_up;
+    for (const auto& [node, reply] : rehearsed_) {
+      for (const auto& copy : reply.changes().moved_copies())
+        given_up.emplace(copy.shard(), copy.node());
+    }
+    removals_.merge(find_lost_past_(desk_, given_up, nodes_));
   }
 
   // Adding or removing a standby node moves second copies, which then start empty.
@@ -395,8 +416,20 @@ class Reload {
       }
       removals_.insert(
           fmt::format("leave the files of shard {} on {} without its last writes", shard, node));
+      may_a_silent_node_serve_ |= !rehearsed_.contains(node);
     }
     return {};
+  }
+
+  // A node serves a removed volume to its last client, until it hears that the name is another's.
+  bool gives_a_removed_name_away() const {
+    auto has_rehearsed = [this](const std::string& node) { return rehearsed_.contains(node); };
+    if (std::ranges::all_of(config_.nodes_of(source_), has_rehearsed)) return false;
+    const group::DatabaseOf volumes = group::databases_in(config_);
+    const Edition present = latest().value_or(Edition{});
+    return std::ranges::any_of(present.births(), [&](const Edition::Birth& birth) {
+      return birth.is_removed() && volumes.contains(birth.volume());
+    });
   }
 
   // Nothing opens the journal of a shard that is removed. With no link, it applies that by itself
@@ -475,6 +508,15 @@ class Reload {
     return leaving;
   }
 
+  std::uint64_t newest_cut() const {
+    std::uint64_t newest = 0;
+    for (const auto& [node, answer] : before_.at(source_).nodes) {
+      if (answer.record().epoch().number() != epoch_) continue;
+      newest = std::max(newest, answer.cuts().highest_number());
+    }
+    return newest;
+  }
+
   Edition next_edition() const {
     std::vector<Edition> earlier;
     std::uint64_t serial = 1;  // The leader's first, which only silent nodes may hold.
@@ -492,7 +534,8 @@ class Reload {
       }
     }
     Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
-    group::note_stays(latest().value_or(Edition{}), leaving_their_databases(), cut_, edition);
+    group::note_stays(latest().value_or(Edition{}), leaving_their_databases(), {cut_, newest_cut()},
+                      edition);
     const auto adopters = adopters_in(before_.at(source_).highest.epoch());
     for (Edition::Birth& birth : *edition.mutable_births()) {
       if (birth.is_removed()) birth.clear_adopter();
@@ -661,6 +704,7 @@ class Reload {
   const config::Document& file_;
   const config::Config& config_;
   ReadLaggingFiles read_lagging_files_;
+  FindLostPast find_lost_past_;
   ReloadOptions options_;
   group::Lines lines_;
   group::Lines rehearsal_lines_{desk_.env()};  // They stay open, which shows that this still runs.
@@ -680,17 +724,19 @@ class Reload {
   group::DatabaseOf database_of_;  // Of those.
   std::uint64_t cut_ = 0;          // The last that is known to be committed.
   bool has_lost_to_the_first_ = false;
+  bool may_a_silent_node_serve_ = false;  // What is removed.
 };
 
 }  // namespace
 
 Status reload(Desk& desk, const config::Document& file,
               const std::function<env::Etcd&(const std::string&)>& etcd_of,
-              ReadLaggingFiles read_lagging_files, const ReloadOptions& options) {
-  Reload attempt(desk, file, read_lagging_files, options);
+              ReadLaggingFiles read_lagging_files, FindLostPast find_lost_past,
+              const ReloadOptions& options) {
+  Reload attempt(desk, file, read_lagging_files, find_lost_past, options);
   const Status outcome = attempt.run(etcd_of);
   return attempt.has_lost_to_the_first()
-             ? Reload(desk, file, read_lagging_files, options).run(etcd_of)
+             ? Reload(desk, file, read_lagging_files, find_lost_past, options).run(etcd_of)
              : outcome;
 }
 

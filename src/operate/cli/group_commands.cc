@@ -9,9 +9,9 @@
 #include "cli/output.h"
 #include "cli/reader.h"
 #include "group/placement.h"
+#include "history/lost_past.h"
 #include "notes/etcd_note.h"
 #include "rejoin/carry_back.h"
-#include "restore/unmarked_rollback.h"
 
 namespace tidemark::cli {
 namespace {
@@ -74,7 +74,6 @@ Status detach_shards(admin::Desk& desk, const Options& options) {
 Status attach_databases(admin::Desk& desk, const std::string& site, const Options& options) {
   auto on_plan = [](const std::vector<std::string>& chosen) { report()["databases"] = chosen; };
   on_plan({});
-  if (!options.takes_a_mix) TRY(restore::check_no_unmarked_rollback(desk, site, options.names));
   return admin::attach(desk, site, options.names, options.yes, options.takes_a_mix,
                        rejoin::ending_mixes_at(desk), on_plan);
 }
@@ -89,7 +88,7 @@ Status reload_file(const Invocation& invocation, const Options& options) {
   Status outcome =
       admin::reload(session.desk(), *file,
                     [&](const std::string& site) -> env::Etcd& { return session.etcd_of(site); },
-                    notes::read_lagging_files,
+                    notes::read_lagging_files, history::past_lost_with_copies,
                     {.may_remove = options.yes,
                      .leaves_stale_files = options.leaves_stale_files,
                      .is_dry_run = options.dry_run,

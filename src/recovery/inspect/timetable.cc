@@ -67,7 +67,8 @@ void Timetable::add(const std::string& shard, const history::proto::State& state
     if (point.evicted().empty()) entry.whole_holders.insert(id_of(shard));
     entry.evicted.insert(point.evicted().begin(), point.evicted().end());
     entry.removed.insert(point.removed().begin(), point.removed().end());
-    entry.copies.insert(copies_);
+    // What a copy has regained was the other's choice, and may share a turn with one of its own.
+    entry.copies.insert(point.is_regained() ? -copies_ : copies_);
     entry.needed.insert(members.shards().begin(), members.shards().end());
     entry.needs_all |= members.shards().empty();
   }
@@ -129,6 +130,9 @@ std::vector<history::proto::Point> Timetable::points_where(const config::Config&
     point.set_epoch(key.epoch);
     if (!is_whole) point.mutable_evicted()->Assign(entry.evicted.begin(), entry.evicted.end());
     point.mutable_removed()->Assign(entry.removed.begin(), entry.removed.end());
+    std::set<std::uint64_t> former = entry.needed;
+    for (const std::string& name : std::views::keys(config.shards)) former.erase(id_of(name));
+    point.mutable_former_shards()->Assign(former.begin(), former.end());
     point.set_unix_ms(std::max(date_ms, free_ms));
     point.mutable_members()->mutable_shards()->Assign(entry.holders.begin(), entry.holders.end());
   }
