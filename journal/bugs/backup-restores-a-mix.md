@@ -16,6 +16,8 @@ An interrupted loop left the same, and a disaster meanwhile promoted it.
 with the backup's folder in the layout, so a restart, a handover and a promotion all know. The data goes through the restore's own service, so no NBD port is needed.
 qemu reads zeroes past the end of a file that was cut short, so `qemu-img check` runs on each.
 
+The service's version rose with the new order. At first it did not: a node of 0.2.1 took each write for a request with no order, and the command exited 0 with a mix.
+
 **Tests.** `tests/recovery/test_restore_backup.py`, and the manual's command in `test_postgresql_and_dovecot_recover_from_a_chain_in_a_new_group`.
 
 **Left.** qcow2 has no checksums of data, so a bit that rots in a backup is restored. With `--without-standby`, a stand-in can ship writes before the standby has heard of the hold.

@@ -68,8 +68,8 @@ def test_survival_is_claimed_only_if_a_lost_hosts_databases_would_be_served(lab,
     for site in "east", "west":
         wait_for_full_status(lab, site, lambda status: status["survives_one_loss"]
                              and status["databases_down_after_a_loss"] == down)
-        said = wait_until(lambda: re.search("machines +the (group|copy) would.*",
-                                            lab.tidemark("status", site=site).stdout), "the row")[0]
+        (said,) = wait_until(lambda: re.findall("machines +the (?:group|copy) would.*",
+                                                lab.tidemark("status", site=site).stdout), "a row")
         assert ("the group would survive" in said) == (not down)
         assert all(database in said for database in down)
 

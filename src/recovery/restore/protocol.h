@@ -13,7 +13,7 @@ namespace tidemark::restore {
 
 using proto::Standing;
 
-inline constexpr std::uint32_t kVersion = 4;
+inline constexpr std::uint32_t kVersion = 5;
 // Of a disk, which a carry-back leaves to the volumes that serve.
 inline constexpr std::uint64_t kSpareBytes = 16 * kMiB;
 
