@@ -8,44 +8,31 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N5, N6 | An unmirrored host that is cut off still answers after it was [replaced](replaced-host-answers.md) or [removed](removed-host-serves-on.md), and those writes are lost. The commands only take the operator's word that it is off. | `test_a_removed_host_that_is_cut_off_takes_no_write` |
-| K16 | [Another group's folder](shard-of-another-group-is-promoted.md) still passes if it was copied in before the upgrade, or while etcd is silent or empty. The other copy keeps the group's data. | `test_a_trials_folder_is_not_taken_beside_an_empty_etcd` |
-| K19 | [A second promotion](promotion-repeats-on-an-empty-etcd.md) can still drop what the first answered, if etcd is restored from a backup made just before it and every node that knows is down. A fix barred ordinary failovers, and was undone. | `test_a_promotion_is_not_repeated_on_a_backup_of_etcd` |
-| K5 | If etcd is put back twice, so that it [forgets a handover](forgotten-handover-and-a-changed-heir.md) and then that the old owner served again, the heir serves without those later writes. They are set aside. | `test_an_heir_that_slept_loses_no_write`, `AConfirmedHeirDoesNotServeWithoutTheOldOwnersLaterWrites` |
-| K20 | Two nodes answer for a shard that [went alone unseen](forgotten-going-alone.md), if etcd is then put back while it reaches neither a peer nor the standby. A cut can also pass its writes on [a stale seal](r04b-seal-broken-unseen.md), even with the link up. | `test_a_shard_that_went_alone_unseen_is_not_handed_over`, `test_no_cut_passes_a_seal_that_was_broken_unseen`, `test_no_cut_passes_a_shard_that_went_alone_beside_a_hung_leader` |
-| N4 | [A page of checksums](checkpoint-gives-up-a-checksum-page.md) is still lost if what lies below it is damaged too, or cannot tell its versions apart. So are the writes below it that a backlog holds by reference. | `ADamagedPageOfChecksumsAndOneBadBlockLoseNoOtherBlock` |
-| N92 | After an empty etcd, a shard that was [detached while it served](stale-node-undoes-a-detach.md) must be detached again. | `TheDetachOfAShardThatServesOutlastsAnEmptyEtcd` |
-| N104 | A [removed](removed-shard-awaits-nothing.md) host's files can still lack answered writes with no warning, if etcd was emptied or put back since it crashed. | `ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied` |
-| N105 | `attach` still serves [half a rollback that 0.2.0 promoted](promoted-half-rollback-of-0.2.0.md) if that release has since restored the shard, or deleted the undo of a detached database. It left no other sign. | `test_half_a_rollback_is_not_attached_after_an_old_restore` |
-| N110 | A stand-in ships a database's cuts before the standby knows of [a shard that was added to it](cuts-outrun-a-new-shard.md), for as long as its leader lacks that reload. | `AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard` |
-| N82 | [A second drill](second-drill-beside-a-written-one.md) can start beside a written one, on a copy that was away and has not met the other since. | `NoSecondDrillStartsOnACopyThatNeverMetTheFirst` |
-| N71 | After `promote --at` a point within a settled dispute, the second copy goes back to what [`trust-volume`](trusted-volume-goes-back-at-a-move.md) had left different. A later move or restore serves that, with no warning. So does the promotion itself, if the other copy is away or has only just restarted. | `NoSecondCopyGoesBackToWhatATrustedFileHeld`, `APromotionToADisputedPointAwaitsTheSoundCopy` |
-| K10 | An unmirrored host that is [reset to a disk snapshot](w29-disk-from-the-last-moment.md) serves without all writes since it last reached another machine. No complete fix is known. | `test_an_old_disk_is_noticed_after_an_outage_of_etcd_and_the_link` |
-| K26 | [A dead client's delayed write](w20-dead-clients-write.md) lands over its successor's, through a proxy that ends at the Unix socket. A fix ended sound programs' connections, and was undone. | `test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one` |
-| K18 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) within one cut break the order. No check of clocks can tell. | `test_clock_faults_that_cancel_break_no_order`, whose seeds show it only on some commits |
+| N177 | By reading: a volume that is [added to a shard which commits leave out](../decisions/config-of-a-cut.md) does not hold the standby to that config. If the source is lost before the standby has it, the rest of that database passes for whole. | None yet |
+| N149 | Where clients write, as on a promoted site, [a full disk](full-disk-ends-a-snapshot.md) still ends the oldest named snapshot on that copy, since writes may not wait for it. | None: it is the chosen trade |
+| N148 | Points of an earlier epoch still expire by [the wall clock](wrong-clock-ends-a-snapshot.md) alone. | None yet |
+| K26 | Under a plain name, [a dead client's delayed write](../decisions/who-may-write.md) can still land through a proxy, if its successor is behind one too, has only read or has left. The node cannot tell, and `@exclusive` ends it. | None: no fix can exist |
+| K16 | [Another group's folder](shard-of-another-group-is-promoted.md) passes if nobody who answers contradicts it: one from before the upgrade, or a promoted trial's beside an empty etcd. | None yet |
+| K10 | A site's only machine, or a host that was told `confirm`, [answers unnoted](../decisions/receipts.md), so a reset to a disk snapshot loses its writes. A site's only node can lose 3 s. | None: no fix can exist |
+| N153 | A deposed source can still be [confirmed by a standby that has forgotten](w33-unconfirmed-source.md): through an old disk beside an emptied etcd, or if the source's etcd was emptied too. | None yet |
+| K18 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) within one cut break the order. No fix can exist. | `test_clock_faults_that_cancel_break_no_order`, whose seeds show it only on some commits |
 | K17 | `restore --yes` and `rollback` [keep other databases' writes](w35-restore-and-dependent-writes.md) that depended on the lost ones. No fix can exist. | `test_a_rollback_keeps_the_order_across_databases` |
-| K25 | [A cut can tear](t-cut-tears-a-block.md) an unanswered write of over a quarter of the journal while it waits for a full disk. | `test_no_cut_tears_a_write_that_waits_for_a_full_disk` |
 
 ## Suspected loss or wrong data
 
 | Id | Bug | Test |
 |---|---|---|
-| N68 | Of [13 seeds with moves](seeds-from-91000001.md) that fail on 0.2.0, six leave a shard unserved or do not end. One is N140. The symptoms of the other five did not recur in [1,900 seeds](seeds-from-95000001.md), and three were never traced. | None: seeds move with the code |
-| N93 | Two seeds failed while this release's fixes were made, with "cut N is committed, but no disk holds it", both in a rejoin. On another build, seed 313 ended with unmended blocks after a file was swapped. None is traced, or recurred in [8,400 seeds](seeds-from-95000001.md). | None: seeds move with the code |
-| N96 | A seed with moves aborted in `store/applier.cc`, before [a like abort](rejoin-erases-a-local-copy.md) was fixed. That both had one cause is not confirmed. It did not recur in those 8,400. | None |
-| N63 | A point still passes for whole [though it lacks a volume that 0.2.0 removed](point-lacks-a-removed-volume.md), if that went with its whole shard or was not named after its database. The points of a backlog that waited during a reload go by the new `database` keys. | `test_a_point_is_not_whole_without_a_volume_of_any_name` |
-| N114 | [Two seeds](seeds-from-93000001.md) `--with rollback remove-host add-host` failed: 1044, by reading through the oracle's fault, and 1054, which never ended. Neither was replayed, and [400 later ones](seeds-from-95000001.md) all ended. | None: seeds move with the code |
-| K23 | [A repair by `verify`](repair-changes-snapshots.md) changes existing snapshots. A fix let a rollback bring the damage back, and was undone. | `test_a_repair_changes_no_snapshot` |
+| N93, N96 | [Three failures](seeds-from-95000001.md) whose seeds or builds were not recorded, so they cannot be replayed: twice "cut N is committed, but no disk holds it" in a rejoin, and an abort in `store/applier.cc`. | None |
+| N114 | [Two seeds](seeds-from-93000001.md) `--with rollback remove-host add-host` failed: 1044, by reading through the oracle's fault, and 1054, which never ended. Neither was replayed. | None: seeds move with the code |
 
 ## False reports
 
 | Id | Bug | Test |
 |---|---|---|
-| K24 | `verify` needs a standby, so before a rejoin a promoted site's [second copies](local-copies-go-unchecked.md) are only scrubbed. | `test_verify_compares_a_promoted_sites_second_copies` |
-| K21 | [A lone host that was frozen](r04c-frozen-lone-host.md) understates the lag. | `test_a_frozen_lone_host_understates_no_lag` |
-| N134 | Two nodes of a site that [freeze in turn](r04c-frozen-lone-host.md) understate the lag if neither notices: for under 2 s, or in a site of over three nodes. | `test_two_frozen_nodes_of_a_large_site_understate_no_lag` |
-| N139 | For half a second after a standby node [was frozen](r04c-frozen-lone-host.md), its metrics understate the lag. | `test_a_frozen_nodes_metrics_understate_no_lag` |
-| N116 | [The `limit` of 0.2.0](n51-n57-limit-lives-only-in-etcd.md) exits 0 against upgraded nodes, and does nothing. | `test_an_old_limit_works_or_fails` |
+| N163 | A reload that is refused for a new home advises a switchover, which does not help. | None yet |
+| N172 | A dead source site raises no alert that a dead link does not. | None yet |
+| N174 | Small wrong reports. Plain `status` can hide the line that says why there is no handover. `move` of a dead host gives up after 10 s in a backlog, though the manual says that it waits. `drill start --at` lists volumes that were added later. etcd's CORRUPT alarm is ignored. | None yet |
+| K64 | `exports` may give [a refused name](reload-leaves-a-copy-behind.md) just after a lossy restore, if the source's etcd is silent too. | None yet |
 
 ## Security
 
@@ -53,8 +40,9 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | K31 | [Any node's key](k31-any-nodes-key-writes-etcd.md) can write its site's etcd: stall or falsify commits, cause a handover, or cancel a switchover. | `test_a_nodes_key_cannot_delete_its_sites_records` |
 | K30 | [The key of marks](one-file-of-mark-keys.md#what-is-left-of-k30) follows from `ca.crt` in a group that ran format 2, or has a node with no `marks.secret`. Crafted content then makes a write fail. | `test_a_group_that_had_no_secret_takes_any_write` |
-| K33 | A reader under a volume's plain name ends the engine's TCP connection, unless it has left with `DISC` by then. | `test_a_connected_reader_leaves_the_engine_connected` |
-| K32 | [An unsigned epoch](e01-a-nodes-key-began-an-epoch.md) counts if two nodes claim it. | `TwoNodesCannotFenceTheSourceWithAnUnsignedEpoch` |
+| N170 | Backups need a port on which anyone can read every snapshot, and write to live volumes after a switchover. | None yet |
+| N171 | No key can be revoked. | None yet |
+| K33 | A reader under a volume's plain name that is killed [ends a TCP engine](../decisions/who-may-write.md) which then overwrites what it read. `@exclusive` ends that. | None yet |
 
 ## Mail is down
 
@@ -70,7 +58,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N36 | A superblock that was [copied with reflinks](journal-shares-its-blocks.md) stops its shard while no block at all is free. | `test_a_shard_outlasts_a_full_disk_after_its_superblock_was_copied` |
 | N59 | A source node's first start after the upgrade [fails on a full XFS](no-start-on-a-full-xfs.md). | `test_an_upgraded_source_node_starts_on_a_full_xfs` |
 | N38 | [A dead host's shard](dead-hosts-bar-outlasts-its-reason.md) is never handed over if the host died before a rejoin with `start_unconfirmed`, in a switchover that was then cancelled, or with a bar that 0.2.0 wrote. | `test_a_host_that_may_start_unconfirmed_is_handed_over_after_the_rejoin` |
-| N85 | On a host with the mapper and udev, [a growth](growth-under-udev-ends-an-engine.md) ends an engine's TCP connection. | `test_a_probe_of_a_mapped_device_leaves_the_engine_connected` |
 | K35 | By reading, a reload that removes a shard [waits on the loop](u06-role-changes-block-the-loop.md) for its store's jobs. A copy that takes an adopted file reads a folder there. All the node's shards wait, for ever on a hung disk. | `test_a_copy_takes_an_adopted_file_off_the_loop` |
 | K37 | With the link down, writes wait for `confirm` after a shard restarts with its local copy away, and just after a handover. So they do after the whole site restarts, which must stay: it may have been deposed. | `test_a_restarted_shard_writes_without_the_link_and_its_local_copy` |
 | K36 | A host's requests wait if both its mirrors and the source's etcd are down, even while the link is up. | `test_a_host_writes_without_its_mirrors_and_etcd` |
@@ -78,6 +65,10 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K44 | A node's crash within [the freeze of a growth](growth-hangs-the-mapper.md) gives that kernel device errors instead of a pause. | `test_a_device_waits_through_a_crash_as_it_grows` |
 | K43 | A node that 0.1.0 started on an empty disk, and that was stopped at once, [waits for the file that its log names](upgrade-with-a-lost-disk.md) after the upgrade, and is not called lost. | `test_a_disk_that_was_lost_just_before_the_upgrade_is_called_lost` |
 | K42 | [Sixty hosts that start on four cores](g08-redial-storm.md) take over 2 min. | `test_sixty_hosts_start_on_four_cores` |
+| N158 | One host that is left behind bars every handover and move. | None yet |
+| N160 | A busy mirrored host that dies in a backlog is left behind, so a disaster forces a choice of images. | None yet |
+| N166 | On large, cold volumes a source's writes stop for 6 to 13 s above 13,000 pages a second, and for up to 40 s on a busy disk. | None yet |
+| N168 | A shard stopped for lack of space on ext4, with 70 GB free. It was seen once. | None yet |
 
 ## A command hangs or fails
 
@@ -88,6 +79,8 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N138 | After a switchover, `rollback` is refused past [a volume that 0.2.0 added](rollback-past-an-older-addition.md). | `test_a_volume_that_an_earlier_release_added_bars_no_rollback` |
 | K41 | `promote` can choose [a copy whose device hangs](promote-picks-hung-volumes.md) while nothing is to be written to it. | `test_no_shard_is_promoted_on_an_idle_device_that_hangs` |
 | K45 | [`restore`](g10-restore-under-moving-cuts.md) waits 30 to 75 s for a cut that cannot come, for a detached shard or while a stand-in needs `confirm`. By reading, it gives up if commits keep moving. | `test_the_restore_of_a_detached_shard_awaits_no_cut`, `test_a_restore_awaits_no_cut_while_the_stand_in_needs_a_word` |
+| N176 | If the source dies in a reload that adds a shard, `salvage` later exits 1 for good, awaiting writes that this shard never took. It was seen once. | None yet |
+| N173 | It does not build on Debian 13. | None yet |
 
 ## The recovery point stands still
 
@@ -104,19 +97,24 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N67 | [A host whose network flaps](flapping-host.md) holds the whole image back, as it answers before it has mirrors again. On 0.2.0, seed 90003761 ends with a lost disk that is never restored. | `test_a_host_whose_network_flaps_holds_no_image_back` |
 | K54 | [Uneven standby syncs](s01-uneven-standby-syncs.md) add up, and stall the image. So did [a starved leader](g09-starved-leader.md), which could not be repeated. | `test_standby_disks_that_stall_often_hold_no_image_back` |
 | K56 | If the standby is promoted before it hears of a volume's removal, the old owner's copy [does not protect that volume](t-lost-rebirth.md) after the rejoin. `status` says so. | `test_a_rejoin_protects_a_volume_that_its_config_lacked` |
+| N164 | A commit takes at most 64 cuts, so slow commits fall ever further behind. | None yet |
+| N165 | With the timers that `init` writes, slow disks leave etcd without a leader, and `status` blames something else. | None yet |
+| N167 | A standby with a history falls behind at 10,000 pages a second on cold volumes. | None yet |
 
 ## Other broken promises
 
 | Id | Bug | Test |
 |---|---|---|
-| K22 | [A rebuilt standby copy](rebuilt-copy-lacks-its-snapshots.md) regains no points. With `source_copies = 1`, [a rebuilt source node](source-snapshot-on-one-copy.md) regains no second copies of snapshots. `status` warns of both. | `test_a_point_outlasts_the_replacement_of_both_disks_in_turn` |
 | N97 | A rejoin [sends again](rejoin-resends-an-unheard-commit.md) what the standby committed just before the link was cut. | `test_a_rejoin_does_not_send_an_unheard_commit_again` |
 | K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | K60 | [A rollback's room](../decisions/rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
-| K64 | In the simulator, `exports` may give [a refused name](reload-leaves-a-copy-behind.md) just after a lossy restore. | `test_the_standby_gives_no_name_that_a_restore_has_ended` |
 | K40 | [A promotion that was killed](refused-promotion-stops-the-history.md) leaves the history without new points for ten minutes. | `AKilledPromotionDoesNotStopTheHistory` |
-| N141 | A parted database that gains a volume on a shard which was left behind earlier is [not taken back](seeds-from-95000001.md) by `promote --image newest`. It is withheld, but its volumes are of different moments. | `APartedDatabaseStillGoesBackAfterItGainsAVolumeOnAnotherHost` |
+| N159 | A promoted site makes no snapshots, points or backups until the rejoin. | None yet |
+| N161 | Adding a host ends a good copy before its successor exists, in either site. | None yet |
+| N162 | A copy that was given up keeps its disk for good, and nothing names it. | None yet |
+| N169 | A volume with many holes backs up 20 times as slowly as on nbdkit. | None yet |
+| K22 | With `source_copies = 1`, [a rebuilt source node](source-snapshot-on-one-copy.md) regains no second copies of snapshots or points. `status` warns of it. | `RegainedAtASource.NotByACopyThatIsNotFedAndTheStatusSaysSo`, an ordinary test of the warning |
 
 ## Gaps in the tests
 
@@ -125,7 +123,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K70 | Random simulated runs [missed the removal](../reviews/attacks-on-the-handover.md) of three of eight rules of a handover, and were not tried against them again. |
 | K67 | No 20,000 seeds have run on this release: [8,400](seeds-from-95000001.md) ran before its last fixes. [Seeds 128, 9000818 and 5005495](seeds-from-71000001.md) moved before their cause was confirmed. |
 | K68 | `test_move.py` runs on an ext4 whose device is in memory, since 4 of 6 runs failed on a disk that other labs stalled. |
-| K72 | [Looser than they were](../reviews/changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. No test shows that `Ownership::pester` catches a real stale owner. The oracle excuses five more narrow cases, of which one hides N141 from random seeds. |
+| K72 | [Looser than they were](../reviews/changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. No test shows that `Ownership::pester` catches a real stale owner. |
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached took 53 min, against a goal of 45. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |
