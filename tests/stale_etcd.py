@@ -31,6 +31,13 @@ def serve(tls: Path, member: str, address: str, port: int, flag: Path) -> None:
             if self.path == "/v3/kv/range" and flag.exists():
                 request["revision"] = flag.read_text()
             self.etcd.request("POST", self.path, json.dumps(request).encode())
+            self.pass_the_reply_on()
+
+        def do_GET(self) -> None:
+            self.etcd.request("GET", self.path)
+            self.pass_the_reply_on()
+
+        def pass_the_reply_on(self) -> None:
             reply = self.etcd.getresponse()
             body = reply.read()
             self.send_response_only(reply.status)

@@ -14,5 +14,7 @@ commits the seal's end, so nothing is handed over. The rule is `going-alone-has-
 
 **Test.** `RestoredEtcd.HandsOverNoIdleShardThatWentAlone`, which fails on 0.2.0. A first form of it failed on the code just before the fix too.
 
-**Left (K20).** If the shard reaches neither a peer nor the standby from then on, only its own disk and etcd's lost revisions know. It is handed over, and
-both nodes answer: `test_a_shard_that_went_alone_unseen_is_not_handed_over`. Not tried: a peer that has hung could count as one that has not run all along.
+**What that left (K20).** If the shard reaches neither a peer nor the standby from then on, only its own disk and etcd's lost revisions know. It was handed over, and
+both nodes answered.
+
+**Second fix.** Nobody stands in on a key that fails [the check of etcd's continuity](../decisions/etcd-continuity.md). `RestoredEtcd.AShardThatWentAloneUnseenIsNotHandedOver` and `.NoCutPassesAShardThatWentAloneBesideAHungLeader` failed before.

@@ -13,9 +13,12 @@ the shard back. `restore` reads the same note. It refuses, names the node that s
 
 **Rejected:** handing back in the middle of such a restore. The operator has given the writes up, and the databases' other volumes may have gone back.
 
-**Left:** if etcd loses that note as well, no peer that runs knows of the writes, and the operator confirms the heir, nothing in reach shows
+**What that left (K5):** if etcd loses that note as well, no peer that runs knows of the writes, and the operator confirms the heir, nothing in reach shows
 them. They are set aside when the old owner returns. Every disk that can be asked is then as it would be had the old owner never served again,
 so only a wait for that node could tell, and `confirm` exists to end that wait. It now says that the operator vouches for this too.
+
+**Second fix:** by [the check of etcd's continuity](../decisions/etcd-continuity.md), a handover that etcd shows from before a break counts as one that it forgot. The heir waits for the old owner's word, and the old owner asks the heir before it steps down.
+A plain `confirm` no longer stands in for that word: only `--trust-etcd` does. `RestoredEtcd.AnHeirThatSlept*` and `.AConfirmedHeir*` failed before.
 
 **The wait for the heir** showed only in the old owner's log. `status` now gives the reason and the way out.
 

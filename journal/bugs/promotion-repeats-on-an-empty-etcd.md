@@ -18,10 +18,12 @@ shard are heard: such a node may have voted for a promotion that only others ent
 
 **Cost.** After etcd was emptied while one of two standby nodes is away, `promote` needs `--without-node`.
 
-**Left.** A backup of etcd from after the answering nodes went down, and before the promotion, looks like an etcd that lost nothing. It is in [the list](open.md).
+**What that left.** A backup of etcd from after the answering nodes went down, and before the promotion, looks like an etcd that lost nothing.
 
 **Tried for that, and undone** (e58af465, d46dea52). The larger quorum was also needed if no answering node had seen a commit, or all its peers, since its start. That refused a plain disaster
 which the manual promises to survive: the link is down, one node has restarted, and the other is dead. And a node that had only slept through the first promotion still repeated it.
 etcd's term and cluster id were considered as signs of a restore, and not tried: a restore can give both their old values.
 
-**Tests.** `ForgetfulEtcd.*`, for an emptied etcd and an old backup.
+**Second fix.** By [the check of etcd's continuity](../decisions/etcd-continuity.md), the leader also marks the record whenever most members have restarted at once. Until it has, `promote` finds that out itself.
+
+**Tests.** `ForgetfulEtcd.*`, for an emptied etcd, an old backup and a fresh one. `OrdinaryFailover.*` and `test_restarted_etcd.py`.

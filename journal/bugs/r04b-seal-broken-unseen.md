@@ -40,6 +40,8 @@ Seals are now trusted only with `--trust-etcd`. Without it the shards serve, the
 
 **Assumed.** A peer that runs also reads etcd while the node serves out of its reach.
 
-**That assumption's bug is now shown (K20, open).** In `NoCutPassesASealThatWasBrokenWhileItsPeersLackedEtcd` both peers run without etcd, the node serves out of their reach and dies, and etcd goes back.
-The peers see just what they would in a plain outage of etcd beside a dead host. So the only cure is to distrust every seal after each such outage, which stalls the whole image until
+**That assumption's bug was then shown (K20).** In `NoCutPassesASealThatWasBrokenWhileItsPeersLackedEtcd` both peers run without etcd, the node serves out of their reach and dies, and etcd goes back.
+The peers see just what they would in a plain outage of etcd beside a dead host. So the only cure seemed to be to distrust every seal after each such outage, which stalls the whole image until
 `confirm --trust-etcd`, in groups that never restore etcd. That was not built.
+
+**Fourth fix.** The members can tell an outage from a restore, though the peers cannot. So [the check of etcd's continuity](../decisions/etcd-continuity.md) replaces the second fix, and that scenario passes.

@@ -34,7 +34,7 @@ And 0.2.0 does not set it. Now a run notes that its files lag before it answers 
 The cost is that an idle host which has crashed or is cut off needs the option too, so the set-up of `test_a_removed_host_that_is_cut_off_takes_no_write` now gives it.
 `RemovedFiles.AreNotTakenForCurrent*` failed without this.
 
-**What is left.** An etcd that was emptied or put back since the crash. A shard with no note cannot be told from one whose host never started, which must stay easy to remove.
-`ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied` is expected to fail.
+**An etcd that was emptied or put back since the crash** had no note, or that of an earlier clean stop. Now a note counts only if it passes [the check of etcd's continuity](../decisions/etcd-continuity.md). A missing one counts only while
+the site's etcd has had no break in this epoch. After one, removing a host that never started needs the option too.
 
-**Tests.** `RemovedFiles.*`, `test_a_stopped_host_is_not_removed_with_stale_files`.
+**Tests.** `RemovedFiles.*`, `EmptiedEtcd.LetsNoCrashedHostBeRemovedWithStaleFiles`, `test_a_stopped_host_is_not_removed_with_stale_files`.

@@ -14,8 +14,9 @@ may be on one node, the command also tells each shard's other copy when it start
 **Cost.** After a node dies with a drill, the next needs `drill stop --yes` first.
 
 **That note was only in memory** (N82), and a copy that was away never got it. It is now a file, and the copy that runs the drill tells one that missed the command.
-If the two have not met since, or that file could not be stored, a second drill still starts. It ends nothing of the first.
-`NoSecondDrillStartsOnACopyThatNeverMetTheFirst` shows that. Only etcd could tell such a copy, and a drill must work without etcd.
 A tester of this fix found that the file outlasted its drill, and barred a later one. So a copy that reads it asks the other, and drops it if that has no drill.
+
+**Two copies that had not met since** still ran two drills. So a drill that starts beside a silent copy lists its nodes in etcd's key `drill`. While a copy is silent, `drill start` reads that key.
+It needs `--yes` if etcd is silent too, or has had a [break](../decisions/etcd-continuity.md) since which some node has not been heard. With every copy answering, a drill needs no etcd.
 
 **Tests.** `LastingDrill.NoOtherStartsWhileItsNodeIsSilent`, `SilentDrill.*`, `test_a_drill_on_a_node_that_is_cut_off_is_given_up_only_with_yes`, `test_no_second_drill_starts_after_the_other_copy_restarts`.

@@ -26,8 +26,14 @@ while the group is founded would give one group two ids.
 may need `trust-this-folder`. A copy that lagged across a change of the source's leader sets blocks aside without need.
 
 **What is left.** Folders of earlier releases have no id, and must open. So a shard that was copied in before the upgrade passes, as does
-a folder of 0.1.0 beside an empty etcd: a site that was restored from a backup looks just the same. The whole folder of a trial under the same
-authority passes if etcd is silent or empty at the start. In each case the other copy keeps the group's data.
+a folder of 0.1.0 beside an empty etcd: a site that was restored from a backup looks just the same. In each case the other copy keeps the group's data.
+
+**A silent or empty etcd** let the whole folder of a trial under the same authority pass (K16). Such a folder is now asked about like any other in doubt. A standby's waits until etcd lists it, or someone knows its
+committed cut. A promoted one waits if someone denies its promotion. A running node lists its folder again in an emptied etcd.
+
+Making every folder wait was rejected: a source's disk is judged before it serves anyway, and nodes that wait cannot vouch for each other.
+The cost is that a standby which restarts as a whole, with neither the source nor its etcd's keys, needs `trust-this-folder` on one node. Nothing tells it from the trial.
+`test_a_trials_folder_is_not_taken_while_etcd_cannot_tell` shows both.
 
 **Tests.** In `test_folders.py`: `test_one_shard_of_a_trial_is_not_taken_in_any_role`, `test_a_trial_under_the_same_authority_is_not_taken` and
 `test_the_good_copy_outlasts_a_trials_shard_that_was_trusted`.

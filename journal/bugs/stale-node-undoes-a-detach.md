@@ -12,10 +12,15 @@ one that is no member there. Only the source's leader counts, and only while it 
 
 **Rejected.** Dismissing a shard that is not left behind, or on any node's word: a stale answer would take a sound database out of the image.
 
-**Left.** A shard that was detached while it still served is a member at the source, so it must be detached again. `status` shows it as left behind.
+**What that left.** A shard that was detached while it still served is a member at the source, so it had to be detached again. `status` showed it as left behind.
 
 **Test.** `Detach.OutlastsAnEtcdThatAStaleNodeRefills`, which also holds that no other shard is detached.
 
 **A second look at what is left.** The source's shards hear the standby's members, but the stale node's first answer replaces that. The source's record could keep the detach, and would need
-its cut too, or a later refill would detach a shard that had returned. That takes a new order, which a node of 0.2.0 must not read as a dismissal. It was not built.
-`TheDetachOfAShardThatServesOutlastsAnEmptyEtcd` shows the bug.
+its cut too, or a later refill would detach a shard that had returned.
+
+**Second fix.** `detach` first has the source's record keep the standby's newest cut for each shard. A refilled standby detaches a shard that is left behind and that no later commit has covered.
+
+**Cost.** The detach of a shard that serves now needs the source's etcd too, if the source answers.
+
+**Test.** `EmptiedEtcd.UndoesNoDetachOfAShardThatServes`.

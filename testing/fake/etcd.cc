@@ -60,6 +60,19 @@ class Etcd::Client final : public env::Etcd {
                   [time, done = std::move(done)]() mutable { done(time); });
   }
 
+  std::size_t count_members() const override { return kMembers; }
+
+  void read_run(std::size_t member, Callback<Result<Bytes>> done) override {
+    const EtcdFaults& faults = etcd_.faults_;
+    if (!is_reachable() || faults.deaf.contains(process_.place()) ||
+        faults.dead_members.contains(member)) {
+      return answer_with_error(scheduler_.now() + kTimeout, std::move(done));
+    }
+    scheduler_.at(scheduler_.now() + faults.latency.least, &process_,
+                  [run = fmt::format("{} {}", member, etcd_.runs_.at(member)),
+                   done = std::move(done)]() mutable { done(run); });
+  }
+
  private:
   static constexpr Nanos kTimeout = 2s;
 
@@ -119,6 +132,15 @@ class Etcd::Client final : public env::Etcd {
 
 std::unique_ptr<env::Etcd> Etcd::client(const Process& process) {
   return std::make_unique<Client>(*this, process);
+}
+
+void Etcd::restart_all() {
+  for (std::size_t member = 0; member < kMembers; ++member) restart(member);
+}
+
+void Etcd::roll_back(const Snapshot& snapshot) {
+  restart_all();
+  roll_back_unseen(snapshot);
 }
 
 env::Entry Etcd::get(const std::string& key) const { return entry_of(state_, key); }

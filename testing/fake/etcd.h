@@ -2,6 +2,7 @@
 // it ended in an error, perhaps later or never. Partitions of the Network do not touch it.
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <set>
@@ -17,6 +18,7 @@ struct EtcdFaults {
   bool down = false;
   std::set<std::string> unreachable_from;  // Machines.
   std::set<std::string> deaf;              // Their calls take effect, and time out.
+  std::set<std::size_t> dead_members;      // The others go on, unless it is `down`.
   // Of a call ending as an error. A write is then lost, done, or done within `late_write`.
   double error_chance = 0;
   Delay late_write{10ms, 5s};
@@ -24,6 +26,8 @@ struct EtcdFaults {
 
 class Etcd {
  public:
+  static constexpr std::size_t kMembers = 3;
+
   struct Snapshot {
     std::map<std::string, env::Entry> entries;
     std::int64_t revision = 1;
@@ -46,8 +50,13 @@ class Etcd {
   }
 
   Snapshot snapshot() const { return state_; }
-  void roll_back(const Snapshot& snapshot) { state_ = snapshot; }  // Revisions get used again.
-  void wipe() { state_ = {}; }
+  void restart(std::size_t member) { ++runs_.at(member); }
+  void restart_all();
+  // As any restore does, these restart every member. Revisions get used again.
+  void roll_back(const Snapshot& snapshot);
+  void wipe() { roll_back({}); }
+  // As if the members' machines were reverted with their memory.
+  void roll_back_unseen(const Snapshot& snapshot) { state_ = snapshot; }
   // Until catch_up(), plain reads show the present state, as a member that has paused may.
   void lag_behind() { stale_ = state_; }
   void catch_up() { stale_.reset(); }
@@ -59,6 +68,7 @@ class Etcd {
 
   Scheduler& scheduler_;
   Snapshot state_;
+  std::array<std::uint64_t, kMembers> runs_{};
   std::optional<Snapshot> stale_;
   EtcdFaults faults_;
   std::uint64_t calls_ = 0;

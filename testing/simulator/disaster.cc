@@ -53,7 +53,8 @@ Status survive_a_disaster(Mayhem& m) {
   for (const std::string& node : cluster.config().nodes_of(site)) {
     if (cluster.hosts().may_fail(node)) cluster.hosts().start(node);
     // One that is half added or half removed must then rule an earlier promotion out.
-    has_an_image &= cluster.machine(node).is_running() || !m.rolled_back_etcds.contains(site);
+    has_an_image &= cluster.machine(node).is_running() ||
+                    !(m.rolled_back_etcds.contains(site) || m.restarted_etcds.contains(site));
   }
   Console& console = cluster.console(site);
   const Status is_promotable = cluster.await(

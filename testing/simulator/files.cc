@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "notes/etcd_note.h"
+#include "notes/lagging_files.h"
 
 namespace tidemark::simulator {
 namespace {

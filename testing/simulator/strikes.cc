@@ -58,9 +58,16 @@ void stop(Mayhem& m) {
   m.later(200ms, [&m, node] { m.start_later(node); });
 }
 
+void restart_etcd(Mayhem& m, const std::string& site) {
+  m.restarted_etcds.insert(site);
+  m.cluster.world().etcd(site).restart_all();
+}
+
 void lose_site(Mayhem& m) {
   const bool loses_power = m.random.chance(0.5);
-  for (const std::string& node : m.cluster.config().nodes_of(m.any_site())) {
+  const std::string site = m.any_site();
+  if (loses_power) restart_etcd(m, site);
+  for (const std::string& node : m.cluster.config().nodes_of(site)) {
     loses_power ? m.cluster.machine(node).power_cut() : m.cluster.machine(node).kill();
     m.start_later(node);
   }
@@ -284,19 +291,31 @@ void upset_etcd(Mayhem& m) {
   if (kind == 1) faults.latency.most = m.random.one_of<Nanos>({50ms, 1500ms});
   if (kind == 2) faults.error_chance = 0.3;
   if (kind == 3) faults.unreachable_from.insert(m.any_node(site));
-  m.undo(m.any_duration(), [&m, &faults, site] {
+  const bool restarts = kind == 0 && m.random.chance(0.5);
+  m.undo(m.any_duration(), [&m, &faults, site, restarts] {
+    if (restarts) restart_etcd(m, site);
     if (!m.handover.has_lost_etcd(site)) faults = {};
   });
 }
 
+// At times too fast for the leader to list each member again.
+void restart_etcd_in_turn(Mayhem& m) {
+  const std::string site = m.any_site();
+  fake::Etcd& etcd = m.cluster.world().etcd(site);
+  m.restarted_etcds.insert(site);
+  const Nanos gap = m.random.one_of<Nanos>({100ms, 600ms, 600ms});
+  for (std::size_t member = 0; member < fake::Etcd::kMembers; ++member) {
+    m.later(gap * member, [&etcd, member] { etcd.restart(member); });
+  }
+}
+
 void roll_back_etcd(Mayhem& m, const std::string& site) {
   fake::Etcd& etcd = m.cluster.world().etcd(site);
-  const std::uint64_t epoch = m.cluster.oracle().epoch().number();
-  if (must_remember_epoch(m, site) && !m.handover.is_done()) return;
   const auto old = m.random.chance(0.2) ? fake::Etcd::Snapshot{} : etcd.snapshot();
-  m.later(m.any_duration(), [&m, site, epoch, old] {
-    if (epoch != m.cluster.oracle().epoch().number()) return;
-    const bool forgets_epoch = !old.entries.contains(site::kRecordKey);
+  m.later(m.any_duration(), [&m, site, old] {
+    const auto record = old.entries.find(site::kRecordKey);
+    const bool forgets_epoch = record == old.entries.end() ||
+                               wire::parse_record(record->second.value)->epoch().number() == 1;
     if (forgets_epoch && must_remember_epoch(m, site) && m.has_harmed_disk(site)) return;
     roll_etcd_back_to(m, site, old);
   });
@@ -407,6 +426,7 @@ constexpr auto kStrikes = std::to_array<Strike>({
     {"swap-standby-disk", 3, swap_standby_disk},
     {"swap-source-disk", 2, swap_source_disk},
     {"upset-etcd", 3, upset_etcd},
+    {"restart-etcd-in-turn", 2, restart_etcd_in_turn},
     {"roll-back-source-etcd", 2, roll_back_source_etcd},
     {"read-stale-from-etcd", 2, read_stale_from_etcd},
     {"roll-back-standby-etcd", 2, roll_back_standby_etcd},

@@ -237,6 +237,36 @@ def test_a_trial_under_the_same_authority_is_not_taken(lab: Lab) -> None:
     lab.wait_until_replicated()
 
 
+@pytest.mark.parametrize("etcd", ["empty", "silent"])
+def test_a_trials_folder_is_not_taken_while_etcd_cannot_tell(lab: Lab, etcd: str) -> None:
+    lab.up(hosts=1, standby_nodes=1, volume_size="4MiB")
+    lab.wait_until_replicated()
+    lab.kill("all")
+    folder = lab.dir / "data/west-0"
+    trials = folder.rename(lab.scratch / "trial")
+    folder.mkdir(mode=0o700)
+    lab.wipe("all")
+    lab.start("all")
+    lab.wait()
+    lab.wait_until_replicated()
+    lab.kill("all")
+    own = folder.rename(lab.scratch / "own")
+    trials.rename(folder)
+    lab.wipe("west-etcd")
+    if etcd == "empty":
+        lab.start("west-etcd")
+    lab.start("west-0", check=False)
+    wait_until(lambda: "may be another group's" in lab.log("west-0"), "it to wait", 30)
+    assert lab.promote(check=False, without_etcd=etcd == "silent").returncode != 0
+
+    lab.kill("west-0")
+    shutil.rmtree(folder)
+    own.rename(folder)
+    (folder / "trust-this-folder").touch()
+    lab.start("west")
+    lab.wait_for_status("west", promotable=True)
+
+
 def test_the_operator_vouches_for_a_folder_that_nobody_knows(lab):
     lab.up(hosts=1, volume_size="4MiB")
     lab.kill("west-0")

@@ -25,24 +25,6 @@ TEST(KnownBug, ADamagedPageOfChecksumsAndOneBadBlockLoseNoOtherBlock) {
               mail.substr(store::kBlockBytes));
 }
 
-TEST(KnownBug, ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied) {
-  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
-  ASSERT_OK(cluster.start(kLight));
-  cluster.network().partition("east-2", "west");
-  cluster.run_for(200ms);
-  ASSERT_GT(first_shard_of(cluster, "east-2").journal_used_bytes(), 0);
-  cluster.machine("east-2").power_cut();
-  cluster.world().etcd("east").roll_back({});
-  cluster.run_for(30s);
-  config::Config file = cluster.config();
-  file.shards.erase("s2");
-  file.nodes.erase("east-2");
-  cluster.edit(file);
-  admin::Desk desk = cluster.desk();
-  SCOPED_TRACE("the promise");
-  EXPECT_FALSE(cluster.hosts().reload(desk, {.may_remove = true}));
-}
-
 TEST(KnownBug, AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard) {
   Cluster cluster(1, {.east_nodes = 4, .shards = 1});
   Hosts& hosts = cluster.hosts();
@@ -89,26 +71,6 @@ TEST(KnownBug, AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard) {
   cluster.world().run_until(has_the_write, 10s);
   SCOPED_TRACE("the promise");
   EXPECT_FALSE(has_the_write() && std::max(serial("west-0"), serial("west-1")) < serial("east-1"));
-}
-
-Status start_drill(Cluster& cluster) {
-  inspect::SiteDrill drill(cluster.console("west").env(), cluster.config(), "west");
-  TRY(cluster.desk().await<Result<inspect::DrillStatus>>(
-      [&](const auto& done) { drill.start(std::nullopt, done); }));
-  return {};
-}
-
-TEST(KnownBug, NoSecondDrillStartsOnACopyThatNeverMetTheFirst) {
-  Cluster cluster(1, {.east_nodes = 1, .shards = 1});
-  ASSERT_OK(cluster.start(kLight));
-  cluster.machine("west-1").kill();
-  cluster.run_for(5s);
-  ASSERT_OK(start_drill(cluster));
-  cluster.machine("west-0").pause();
-  cluster.hosts().start("west-1");
-  cluster.run_for(20s);
-  SCOPED_TRACE("the promise");
-  EXPECT_FALSE(start_drill(cluster));
 }
 
 config::Config with_history() {

@@ -149,6 +149,7 @@ TEST(KnownBug, ARestoreAwaitsNoCutWhileTheStandInNeedsAWord) {
   cluster.hosts().wipe("east-0");
   cluster.run_for(3s);
   for (const std::string& node : cluster.config().nodes_of("east")) cluster.machine(node).kill();
+  cluster.world().etcd("east").restart_all();
   cluster.network().heal_all();
   cluster.hosts().start_the_dead();
   ASSERT_OK(cluster.await("the advice to confirm", [&] {

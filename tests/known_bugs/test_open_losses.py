@@ -7,16 +7,12 @@ from expected import check_scenario, shows
 SCENARIOS = {
     "ADamagedPageOfChecksumsAndOneBadBlockLoseNoOtherBlock":
         "N4: a page of checksums is lost if a block below it is damaged too.",
-    "ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied":
-        "N104: only etcd knows whether a shard that does not serve has stopped cleanly.",
     "AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard":
         "N110: a stand-in greets by its leader's config, which may lack a new shard.",
     "NoSecondCopyGoesBackToWhatATrustedFileHeld":
         "N71: after `promote --at`, the second copy goes back to its own disputed past.",
     "APromotionToADisputedPointAwaitsTheSoundCopy":
         "N71: `promote --at` takes the trusted copy while the other has only just restarted.",
-    "NoSecondDrillStartsOnACopyThatNeverMetTheFirst":
-        "N82: a copy that was away knows of no drill until it has met the other.",
     "AKilledPromotionDoesNotStopTheHistory":
         "K40: the pledge of a promotion that was killed stands for ten minutes.",
 }

@@ -3,11 +3,6 @@
 from expected import check_scenario, may_show, shows
 
 
-@shows("K20: a cut passes a seal that was broken while its peers lacked etcd, if etcd goes back.")
-def test_no_cut_passes_a_seal_that_was_broken_unseen() -> None:
-    check_scenario("NoCutPassesASealThatWasBrokenWhileItsPeersLackedEtcd")
-
-
 @shows("K21: a lone host that was just frozen understates the lag.")
 def test_a_frozen_lone_host_understates_no_lag() -> None:
     check_scenario("ALoneHostThatWasJustFrozenUnderstatesNoLag")

@@ -2,13 +2,12 @@
 
 import os
 import signal
-import time
 from contextlib import suppress
 
 import nbd
 
 from drills import connect
-from expected import may_show, promise, shows
+from expected import promise, shows
 from harness import Lab, run, wait_until
 from mail_host import PROXY
 from steps import BLOCK, MAIL, comes_true, remove_table, small_lab, without_database
@@ -43,25 +42,6 @@ def test_a_write_that_a_proxy_has_delayed_does_not_replace_a_later_one(lab: Lab)
     proxy.send_signal(signal.SIGCONT)
     with promise():
         assert not comes_true(lambda: successor.pread(BLOCK, 0) != MAIL, 10)
-
-
-@may_show("K19: on a backup of etcd, a second promotion drops what the first answered.")
-def test_a_promotion_is_not_repeated_on_a_backup_of_etcd(lab: Lab) -> None:
-    small_lab(lab, hosts=1)
-    lab.wait_until_on_every_copy()
-    lab.kill("east")
-    time.sleep(3)  # For the last commit to reach both nodes.
-    lab.kill("west-1")
-    lab.snapshot("west-etcd")
-    lab.promote()
-    lab.connect("west", "db000.data").pwrite(MAIL, 0)
-    lab.kill("west")
-    lab.roll_back("west-etcd")
-    lab.start("west-etcd", "west-1")
-    if comes_true(lambda: lab.promote(check=False).returncode == 0, 15):
-        found = lab.connect("west", "db000.data").pread(BLOCK, 0)
-        with promise():
-            assert found == MAIL
 
 
 @shows("N6: an unmirrored host that is cut off takes writes after it was removed.")

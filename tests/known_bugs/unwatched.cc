@@ -55,30 +55,6 @@ TEST(KnownBug, AFrozenNodesMetricsUnderstateNoLag) {
   EXPECT_GE(view.outlook ? view.outlook->here.lag.value_or(1h) : 1h, 1min);
 }
 
-TEST(KnownBug, NoCutPassesASealThatWasBrokenWhileItsPeersLackedEtcd) {
-  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff, .start_unconfirmed = true});
-  fake::Etcd& etcd = cluster.world().etcd("east");
-  ASSERT_OK(cluster.start(kLight));
-  ASSERT_OK(cluster.catch_up());
-  cluster.hosts().stop("east-0");
-  cluster.run_for(6s);
-  const auto sealed = etcd.snapshot();
-  etcd.faults().unreachable_from = {"east-1", "east-2"};
-  cluster.network().isolate("east-0");
-  cluster.hosts().start("east-0");
-  ASSERT_OK(
-      cluster.await("a client", [&] { return cluster.traffic().client("east", "s0").is_ready(); }));
-  cluster.traffic().client("east", "s0").write({0, 0, 512}, true);
-  ASSERT_OK(await_answers(cluster));
-  const std::uint64_t before = cluster.oracle().whole_cut();
-  cluster.machine("east-0").power_cut();
-  etcd.roll_back(sealed);
-  etcd.faults() = {};
-  cluster.run_for(15s);
-  SCOPED_TRACE("the promise");
-  EXPECT_LE(cluster.oracle().whole_cut(), before + 2);  // Those may have been on their way.
-}
-
 TEST(KnownBug, AFarHostOfTwoHoldsNoImageBack) {
   Cluster cluster(1, Shape{.east_nodes = 2, .shards = 2, .cut_period = 100ms});
   ASSERT_OK(cluster.start(kLight));

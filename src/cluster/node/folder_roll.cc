@@ -5,26 +5,33 @@ namespace {
 
 constexpr Nanos kPatience = 1s;  // A node must also start without etcd.
 constexpr Nanos kRetryDelay = 1s;
+constexpr Nanos kCheckInterval = 5s;
 
 }  // namespace
 
 FolderRoll::FolderRoll(env::Env env, const std::string& node)
-    : env_(env),
-      key_("folders/" + node),
-      patience_(env.loop.timer([this] { answer(false); })),
+    : WrappedEtcd(env.etcd),
+      env_(env),
+      key_(key_of(node)),
+      patience_(env.loop.timer([this] { answer(Listing::kUnknown); })),
       retry_(env.loop.timer([this] { try_to_enrol(); })) {}
 
-void FolderRoll::lacks(std::string id, Callback<bool> done) {
+FolderRoll::Listing FolderRoll::listing_in(const Result<env::Entry>& roll, const std::string& id) {
+  if (!roll || roll->value.empty()) return Listing::kUnknown;
+  return roll->value.contains(id) ? Listing::kListed : Listing::kLacking;
+}
+
+void FolderRoll::look_up(std::string id, Callback<Listing> done) {
   done_ = std::move(done);
   patience_->set(kPatience);
   env_.etcd.get(key_, lifetime_.guard([this, id = std::move(id)](const Result<env::Entry>& roll) {
-    answer(roll && !roll->value.empty() && !roll->value.contains(id));
+    answer(listing_in(roll, id));
   }));
 }
 
-void FolderRoll::answer(bool is_lacking) {
+void FolderRoll::answer(Listing listing) {
   patience_->cancel();
-  if (done_) std::exchange(done_, {})(is_lacking);
+  if (done_) std::exchange(done_, {})(listing);
 }
 
 void FolderRoll::enrol(std::string id, bool is_vouched_for) {
@@ -55,7 +62,8 @@ void FolderRoll::try_to_enrol() {
       env_.log.error(
           "etcd knows this node by other data folders: this one may be another group's. Restart "
           "the node, which then finds out");
-      return end_try({});
+      end_try({});
+      return retry_->cancel();
     }
     auto on_swap = [this](const Result<std::optional<env::Revision>>& swapped) {
       if (!swapped) return end_try(std::unexpected(swapped.error()));
@@ -67,8 +75,8 @@ void FolderRoll::try_to_enrol() {
 
 void FolderRoll::end_try(const Status& outcome) {
   is_trying_ = false;
-  is_due_ = !outcome;
-  if (is_due_) retry_->set(kRetryDelay);
+  is_due_ &= !outcome;
+  retry_->set(outcome ? kCheckInterval : kRetryDelay);
   for (auto& write : std::exchange(held_writes_, {})) write(outcome);
 }
 

@@ -7,36 +7,33 @@
 #include <vector>
 
 #include "env/env.h"
+#include "env/wrapped_etcd.h"
 
 namespace tidemark::node {
 
-class FolderRoll final : public env::Etcd {
+class FolderRoll final : public env::WrappedEtcd {
  public:
   FolderRoll(env::Env env, const std::string& node);
 
-  // Whether etcd lists folders of this node, and not this one. It has a second to answer.
-  void lacks(std::string id, Callback<bool> done);
-  // Lists the folder as soon as etcd answers. One that nothing vouches for joins no others.
+  enum class Listing {
+    kListed,
+    kLacking,  // Other folders of this node are.
+    kUnknown,  // etcd is silent or empty, which proves nothing.
+  };
+  static std::string key_of(const std::string& node) { return "folders/" + node; }
+  static Listing listing_in(const Result<env::Entry>& roll, const std::string& id);
+
+  // etcd has a second to answer.
+  void look_up(std::string id, Callback<Listing> done);
+  // Lists the folder as soon as etcd answers, and again if etcd loses that. One that nothing
+  // vouches for joins no others.
   void enrol(std::string id, bool is_vouched_for);
 
-  void get(const std::string& key, Callback<Result<env::Entry>> done) override {
-    env_.etcd.get(key, std::move(done));
-  }
-  void get_latest(const std::string& key, Callback<Result<env::Entry>> done) override {
-    env_.etcd.get_latest(key, std::move(done));
-  }
-  void get_prefix(const std::string& prefix,
-                  Callback<Result<std::map<std::string, env::Entry>>> done) override {
-    env_.etcd.get_prefix(prefix, std::move(done));
-  }
-  void read_clock(std::size_t member, Callback<Result<Nanos>> done) override {
-    env_.etcd.read_clock(member, std::move(done));
-  }
   void compare_and_swap(const std::string& key, env::Revision expected, Bytes value,
                         Callback<Result<std::optional<env::Revision>>> done) override;
 
  private:
-  void answer(bool is_lacking);
+  void answer(Listing listing);
   void try_to_enrol();
   void end_try(const Status& outcome);
 
@@ -47,7 +44,7 @@ class FolderRoll final : public env::Etcd {
   bool is_due_ = false;
   bool is_trying_ = false;
   std::vector<Callback<const Status&>> held_writes_;
-  Callback<bool> done_;
+  Callback<Listing> done_;
   std::unique_ptr<env::Timer> patience_;
   std::unique_ptr<env::Timer> retry_;
   Lifetime lifetime_;

@@ -41,7 +41,11 @@ void ForgottenDetaches::on_answers(const status::Answers& answers) {
     }
     for (const std::string& shard : std::views::keys(config_.shards)) {
       const wire::ShardId id = wire::shard_id(shard);
-      if (!wire::is_left_behind(own, id) || wire::is_member(theirs, shard)) continue;
+      if (!wire::is_left_behind(own, id)) continue;
+      // One that serves stays a member there. A later commit of it shows that it has returned.
+      const std::uint64_t detached_at = wire::last_detach_at_standby(theirs, id);
+      const bool stays_out = detached_at != 0 && wire::last_commit_with(own, shard) <= detached_at;
+      if (wire::is_member(theirs, shard) && !stays_out) continue;
       env_.log.warn("{} is detached at the source, which this site's etcd had lost", shard);
       membership_.dismiss(id);
     }

@@ -471,7 +471,7 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       if (source_ && request.confirm() == record().epoch().number()) {
         source_->confirmation().take_operators_word();
         source_->station().take_operators_word();
-        if (request.trusts_etcd()) source_->station().trust_seals();
+        if (request.trusts_etcd()) source_->station().trust_etcd();
       }
     } else if (request.has_move()) {
       const Status begun = hand_over(request.move(), admin_.peer(caller).name);
@@ -536,7 +536,10 @@ void Node::obey(const admin::proto::Request& order, const std::string& from) {
     return;
   }
   if (order.has_detach()) {
-    for (const std::uint64_t id : order.detach().ids()) membership_->dismiss(wire::ShardId{id});
+    for (const std::uint64_t id : order.detach().ids()) {
+      order.standby_cut() != 0 ? membership_->note_detach(wire::ShardId{id}, order.standby_cut())
+                               : membership_->dismiss(wire::ShardId{id});
+    }
     return;
   }
   if (order.has_attach()) {

@@ -5,6 +5,7 @@
 
 #include "base/join.h"
 #include "group/placement.h"
+#include "node/folder_roll.h"
 #include "node/shard_disk.h"
 #include "notes/etcd_note.h"
 #include "notes/notebook.h"
@@ -58,8 +59,10 @@ void Provenance::ask() {
     findings_.objection = read.error().message;
     return end_timer_->set(0ns);
   }
+  const bool may_share_authority =
+      question_.doubt == Doubt::kStranger || question_.doubt == Doubt::kUnlisted;
   if (shards_.empty() ||
-      (question_.doubt != Doubt::kStranger && wire::check_warrant(env_.network, record_.epoch()))) {
+      (!may_share_authority && wire::check_warrant(env_.network, record_.epoch()))) {
     return vouch();
   }
 
@@ -98,7 +101,15 @@ void Provenance::ask() {
 
 void Provenance::ask_etcd(Callback<> done) {
   auto one_done =
-      join(shards_.size() + 1, [done = std::move(done)](const Status&) mutable { done(); });
+      join(shards_.size() + 2, [done = std::move(done)](const Status&) mutable { done(); });
+  env_.etcd.get(FolderRoll::key_of(self_.name), round_.guard([this, one_done](const auto& roll) {
+    if (question_.doubt == Doubt::kUnlisted) {
+      const FolderRoll::Listing listing = FolderRoll::listing_in(roll, question_.folder_id);
+      if (listing == FolderRoll::Listing::kListed) vouch();
+      if (listing == FolderRoll::Listing::kLacking) question_.doubt = Doubt::kStranger;
+    }
+    one_done();
+  }));
   site::read_record(env_.etcd, round_.guard([this, one_done](const auto& stored) {
     findings_.has_answer |= stored.has_value();
     findings_.has_etcd_answered = stored.has_value();
@@ -150,8 +161,11 @@ void Provenance::weigh_record(const std::string& who, const wire::SiteRecord& th
   const wire::CutName& cut = record_.committed();
   findings_.has_answer = true;
   findings_.has_site_committed |= is_of_this_site && theirs.committed().number() != 0;
-  if (is_same_promotion(theirs.epoch(), record_.epoch()) ||
-      (cut.number() != 0 && cut.term() == theirs.committed().term())) {
+  auto is_known = [&](const wire::CutName& own) {
+    return own.number() != 0 && own.term() == theirs.committed().term();
+  };
+  if (is_same_promotion(theirs.epoch(), record_.epoch()) || is_known(cut) ||
+      (question_.doubt == Doubt::kUnlisted && is_known(record_.epoch().parent_cut()))) {
     return vouch();
   }
   if (rank(theirs.epoch()) > rank(record_.epoch())) {
@@ -186,10 +200,22 @@ void Provenance::vouch() {
   end_timer_->set(0ns);
 }
 
+// A source's disk is judged before it serves, so only its promotion could do harm before that.
+std::string Provenance::reason_to_hold_unlisted() const {
+  if (wire::role_of(record_, self_.site) == wire::Role::kStandby &&
+      record_.committed().number() != 0) {
+    return "nobody who answers knows its committed cut";
+  }
+  return record_.epoch().number() > 1 && record_.epoch().source_site() == self_.site
+             ? findings_.objection
+             : "";
+}
+
 std::string Provenance::reason_to_wait() const {
   const bool is_stranger = question_.doubt == Doubt::kStranger;
   const bool had_stamp = question_.doubt == Doubt::kLostItsStamp;
   if (findings_.is_vouched_for || (findings_.is_outdated && !is_stranger)) return "";
+  if (question_.doubt == Doubt::kUnlisted) return reason_to_hold_unlisted();
   if (!findings_.objection.empty()) return findings_.objection;
   if (is_stranger) return "nobody who answers knows it";
   if (findings_.is_group_upgraded && !had_stamp) return "nobody who answers knows its shards";
@@ -211,12 +237,14 @@ void Provenance::conclude() {
   if (reason.empty()) return std::exchange(done_, {})();
   if (std::exchange(logged_, reason) != reason) {
     env_.log.error(
-        "waits, as {4} has no sound stamp of this node and may be another group's folder or an old "
+        "waits, as {4} {5} and may be another group's folder or an old "
         "copy: {1}. "
         "Give {2} its own folder, or an empty one. If you are sure of this one, make the file "
         "{0}/{3}",
         self_.data_dir, reason, self_.name, kTrustedFolder,
-        question_.shard.empty() ? self_.data_dir : ShardDisk::folder_of(self_, question_.shard));
+        question_.shard.empty() ? self_.data_dir : ShardDisk::folder_of(self_, question_.shard),
+        question_.doubt == Doubt::kUnlisted ? "is not known to etcd, which is silent or empty,"
+                                            : "has no sound stamp of this node");
   }
   ask_timer_->set(kRetryDelay);
 }

@@ -17,6 +17,9 @@
 //   it holds a committed cut, unless etcd answers and the site has none yet    | waits
 //   nobody answers, and it would serve or fence                                | waits
 //   anything else                                                              | is taken
+//
+// A folder whose stamps all fit is in doubt only because etcd's list of folders is lost or silent.
+// Unless someone knows it, it waits if it could be promoted, or if someone denies its promotion.
 #pragma once
 
 #include "group/lines.h"
@@ -35,10 +38,12 @@ class Provenance {
     kNeverStamped,  // As 0.1.0 left it.
     kLostItsStamp,  // A release that stamps folders has run on it.
     kStranger,      // It came from elsewhere, perhaps from a trial under the same authority.
+    kUnlisted,      // Its stamps fit, but so would that trial's, and etcd cannot tell.
   };
   struct Question {
     Doubt doubt{};
-    std::string shard;  // Empty: all, of which any one vouches for the others.
+    std::string shard;      // Empty: all, of which any one vouches for the others.
+    std::string folder_id;  // With kUnlisted.
   };
 
   // `config` must outlive it. Reads the disk, which blocks. `done` runs from the loop, once the
@@ -67,6 +72,7 @@ class Provenance {
   void vouch();
   void conclude();
   std::string reason_to_wait() const;
+  std::string reason_to_hold_unlisted() const;
 
   env::Env env_;
   const config::Config& config_;

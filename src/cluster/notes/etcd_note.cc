@@ -10,23 +10,6 @@ constexpr Nanos kJournalWait = 1ms;
 constexpr int kIntervalsBetweenReads = 10;  // While idle, to notice that etcd has lost the note.
 }  // namespace
 
-void read_lagging_files(env::Etcd& etcd, std::uint64_t epoch,
-                        Callback<Result<std::map<std::string, std::string>>> done) {
-  const std::string prefix = note_key_of("");
-  etcd.get_prefix(prefix, [=, done = std::move(done)](const auto& entries) mutable {
-    if (!entries) return done(std::unexpected(entries.error()));
-    std::map<std::string, std::string> lagging;
-    for (const auto& [key, entry] : *entries) {
-      const auto note = wire::unpack<mirror::proto::StoredNote>(entry.value);
-      if (!note || note->epoch() != epoch) continue;
-      const bool is_of_an_earlier_release = note->node().empty();
-      if (!note->files_lag() && !is_of_an_earlier_release) continue;
-      lagging[key.substr(prefix.size())] = is_of_an_earlier_release ? "its node" : note->node();
-    }
-    done(std::move(lagging));
-  });
-}
-
 EtcdNote::EtcdNote(env::Env env, store::Store& store, std::string shard, std::uint64_t epoch,
                    Writer writer, Callback<> on_change)
     : env_(env),

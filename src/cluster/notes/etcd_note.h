@@ -13,10 +13,6 @@ inline wire::Register<mirror::proto::StoredNote> note_key(env::Env env, const st
   return {env.etcd, note_key_of(shard), kStoredNoteFormat};
 }
 
-// The shards whose files may lack answered writes, by their last note of `epoch`, with its node.
-void read_lagging_files(env::Etcd& etcd, std::uint64_t epoch,
-                        Callback<Result<std::map<std::string, std::string>>> done);
-
 class EtcdNote {
  public:
   struct Writer {

@@ -82,15 +82,12 @@ Ruling judge(const Disk& disk, const Evidence& evidence) {
   return {Verdict::kWait, Awaited::kAnyoneWhoKnowsIt};
 }
 
-Verdict judge_seal(const Statements& peers, bool saw_it_made, Nanos waited) {
-  if (!rule_holds("ask-peers-before-standing-in")) return Verdict::kServe;
-  if (any_says(peers, Word::kLacks)) return Verdict::kLost;
-  if (all_say(peers, Word::kNothing) && !rule_holds("a-seal-needs-a-watcher"))
-    return Verdict::kServe;
-  const bool has_run_all_along =
-      saw_it_made || std::ranges::any_of(peers, &Statement::is_firsthand);
+Verdict judge_seal(const Statements& peers, bool is_evidence, Nanos waited) {
+  if (any_says(peers, Word::kLacks) && rule_holds("ask-peers-before-standing-in")) {
+    return Verdict::kLost;
+  }
   const bool has_tried_all = all_say(peers, Word::kUnreachable) || waited >= kPatienceWithPeers;
-  return has_run_all_along && has_tried_all ? Verdict::kServe : Verdict::kWait;
+  return is_evidence && has_tried_all ? Verdict::kServe : Verdict::kWait;
 }
 
 }  // namespace tidemark::notes

@@ -96,9 +96,8 @@ inline constexpr Nanos kTimeForPeersToRead = 1s;
 
 Ruling judge(const Disk& disk, const Evidence& evidence);
 
-// A seal that etcd shows may come from a snapshot. It is lost if a peer of its shard knows of a
-// later write. Peers that were down know of none, so it serves only if one who answers has run all
-// along; so has this node, if it was running when the seal was made.
-Verdict judge_seal(const Statements& peers, bool saw_it_made, Nanos waited);
+// A seal that etcd shows may come from a backup. It is lost if a peer of its shard knows of a later
+// write. Their silence proves nothing, so it serves only if it `is_evidence` by site/continuity.h.
+Verdict judge_seal(const Statements& peers, bool is_evidence, Nanos waited);
 
 }  // namespace tidemark::notes

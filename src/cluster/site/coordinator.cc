@@ -37,7 +37,12 @@ Coordinator::Coordinator(env::Env env, Members members, wire::SiteRecord record,
                 [this](wire::CallerId caller, proto::Report report, const Bytes&) {
                   on_report(caller, std::move(report));
                 },
-                [this](wire::CallerId caller) { reports_.erase(caller); }}) {
+                [this](wire::CallerId caller) { reports_.erase(caller); }}),
+      continuity_(env, [this](bool is_first, Callback<> on_marked) {
+        is_break_the_first_ = is_first;
+        on_marked_ = std::move(on_marked);
+        decide_soon();
+      }) {
   read();
   check_reach();
 }
@@ -53,6 +58,7 @@ Verdict Coordinator::learn(const wire::SiteRecord& record) {
   if (const Verdict verdict = judge_(record_, record); verdict != Verdict::kAllowed) return verdict;
   if (record.epoch().number() > record_.epoch().number()) {
     dismissed_until_.clear();
+    detaches_.clear();
     stragglers_ = {};
   } else if (record.members().version() > record_.members().version()) {
     note_changes(record);
@@ -103,11 +109,23 @@ void Coordinator::dismiss(wire::ShardId shard) {
   decide_soon();
 }
 
+void Coordinator::note_detach(wire::ShardId shard, std::uint64_t cut) {
+  detaches_[shard] = cut;
+  decide_soon();
+}
+
+void Coordinator::settle_detaches(wire::SiteRecord& next) const {
+  for (const auto& [shard, cut] : detaches_) wire::note_detach_at_standby(next, shard, cut);
+}
+
 void Coordinator::settle_refills(wire::SiteRecord& next) const {
   const wire::SiteRecord& stored = stored_.value();
   // A record that enters an epoch or a rejoin counts from zero.
   const bool would_drop_the_mark = wire::is_refilled(stored) && !wire::is_refilled(record_);
-  if (would_drop_the_mark || wire::has_forgotten(stored, record_)) return wire::note_refill(next);
+  const bool may_be_old = on_marked_ && rule_holds("a-restarted-etcd-proves-nothing");
+  if (may_be_old || would_drop_the_mark || wire::has_forgotten(stored, record_)) {
+    return wire::note_refill(next);
+  }
   if (!wire::is_refilled(record_)) return;
   std::set<std::string> unheard = members_.nodes;
   for (const auto& [caller, report] : reports_) {
@@ -140,6 +158,7 @@ wire::SiteRecord Coordinator::wanted_record() {
       }
     }
   }
+  if (role == wire::Role::kSource) settle_detaches(next);
   std::erase_if(dismissed_until_,
                 [now = env_.clock.steady()](const auto& entry) { return entry.second <= now; });
   for (const auto& [shard, until] : dismissed_until_) {
@@ -256,6 +275,8 @@ bool Coordinator::may_wait_for_newcomers() {
 
 void Coordinator::decide() {
   if (is_busy_ || !stored_.is_known() || is_stored_in_doubt_) return;
+  // An empty etcd has no old keys. If it is not a new one, the nodes' records show that.
+  if (on_marked_ && is_break_the_first_ && found_no_record_) std::exchange(on_marked_, {})();
   const wire::SiteRecord next = wanted_record();
   // Reads pass while etcd's space alarm refuses every write, so they alone prove nothing.
   auto note_success = [this] {
@@ -263,7 +284,8 @@ void Coordinator::decide() {
   };
   if (wire::same(next, stored_.value())) return note_success();
   is_busy_ = true;
-  stored_.swap(next, [this, note_success](wire::Swap) {
+  stored_.swap(next, [this, note_success, marks = on_marked_ != nullptr](wire::Swap outcome) {
+    if (marks && outcome == wire::Swap::kDone) std::exchange(on_marked_, {})();
     if (stored_.is_known()) note_success();
     on_etcd_answer();
   });
@@ -285,7 +307,10 @@ void Coordinator::on_etcd_answer() {
   }
   is_stored_in_doubt_ = learn(stored_.value()) == Verdict::kInDoubt;
   if (is_stored_in_doubt_) return;
-  if (!std::exchange(has_read_, true)) callers_.broadcast(wire::pack(record_));
+  if (!std::exchange(has_read_, true)) {
+    found_no_record_ = !stored_.value().has_epoch();
+    callers_.broadcast(wire::pack(record_));
+  }
   decide();
 }
 

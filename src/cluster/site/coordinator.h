@@ -1,14 +1,16 @@
 // The leader's keeping of the site record: commits cuts by compare-and-swap, and tells every node.
 //
 // Invariant: a record is announced only after etcd or a node has had it. A promotion changes the
-// same key, so no commit can follow it. If etcd has gone backwards, it is raised again, and
-// marked as refilled until every node has reported that mark.
+// same key, so no commit can follow it. If etcd has gone backwards, it is raised again. Then, and
+// before a break of site/continuity.h is noted, it is marked as refilled until every node has
+// reported that mark.
 #pragma once
 
 #include <map>
 #include <set>
 #include <string>
 
+#include "site/continuity_keeper.h"
 #include "site/stored_record.h"
 #include "site/stragglers.h"
 #include "site/tally.h"
@@ -43,6 +45,8 @@ class Coordinator {
   void set_members(Members members);
   // Takes a shard out of the members, and keeps it out for a few seconds.
   void dismiss(wire::ShardId shard);
+  // At a source: the standby takes `shard` out of its image after that cut.
+  void note_detach(wire::ShardId shard, std::uint64_t cut);
 
   void beat(bool is_starved);
 
@@ -62,6 +66,7 @@ class Coordinator {
   void decide();
   wire::SiteRecord wanted_record();
   void settle_refills(wire::SiteRecord& next) const;
+  void settle_detaches(wire::SiteRecord& next) const;
   bool is_the_last(const wire::SiteRecord& record, wire::ShardId shard) const;
   wire::SiteRecord next_at_standby(const wire::SiteRecord& record, const Offers& offers);
   wire::SiteRecord next_given_room(const wire::SiteRecord& record, const Offers& offers);
@@ -81,10 +86,14 @@ class Coordinator {
   wire::Register<wire::SiteRecord> stored_{env_.etcd, kRecordKey, wire::kRecordFormat};
   std::map<wire::CallerId, proto::Report> reports_;
   std::map<wire::ShardId, Nanos> dismissed_until_;
+  std::map<wire::ShardId, std::uint64_t> detaches_;
   Stragglers stragglers_;
   std::optional<Wait> wait_;  // The last, for a shard that is about to join.
   bool has_read_ = false;     // Until then, this node's record may be stale, and is not announced.
   bool is_stored_in_doubt_ = false;  // It may be a true promotion, so it is not overwritten.
+  bool found_no_record_ = false;     // At its first read.
+  Callback<> on_marked_;             // Set while a break awaits its mark.
+  bool is_break_the_first_ = false;
   bool is_busy_ = false;
   bool is_decision_posted_ = false;
   bool has_failed_ = false;
@@ -94,6 +103,7 @@ class Coordinator {
   std::unique_ptr<env::Timer> read_timer_;
   std::unique_ptr<env::Timer> reach_timer_;
   wire::Callers<proto::Report> callers_;
+  ContinuityKeeper continuity_;
   Lifetime lifetime_;
 };
 

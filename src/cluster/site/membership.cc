@@ -126,6 +126,10 @@ void Membership::dismiss(wire::ShardId shard) {
   if (coordinator_) coordinator_->dismiss(shard);
 }
 
+void Membership::note_detach(wire::ShardId shard, std::uint64_t cut) {
+  if (coordinator_) coordinator_->note_detach(shard, cut);
+}
+
 void Membership::consult_etcd(Callback<> done) {
   auto on_record = [this, done = std::move(done)](const Result<StoredRecord>& stored) mutable {
     if (stored && stored->exists() && !is_kept_out(stored->record)) {

@@ -50,6 +50,7 @@ class Membership {
   void leave(Callback<> done) { election_.leave(std::move(done)); }
   // Takes a shard out of the site's cuts, if this node leads.
   void dismiss(wire::ShardId shard);
+  void note_detach(wire::ShardId shard, std::uint64_t cut);  // As in Coordinator, if it leads.
   // For a few seconds, or until a new epoch, the node offers no cut and takes no commit.
   void freeze_commits();
   // So little is left of that, that a node which froze with this one may be committing again.

@@ -17,5 +17,9 @@ struct StoredRecord {
 
 // A record that this build cannot read gives code EBADMSG.
 void read_record(env::Etcd& etcd, Callback<Result<StoredRecord>> done);
+// The same, and whether etcd may have forgotten what only a node that is away knows. `lifetime`
+// guards `done`.
+void read_record_as_evidence(env::Etcd& etcd, const Lifetime& lifetime,
+                             Callback<Result<StoredRecord>, bool> done);
 
 }  // namespace tidemark::site

@@ -1,9 +1,13 @@
 #include "takeover/accession.h"
 
 #include "notes/judge.h"
+#include "site/continuity.h"
 #include "wire/owners.h"
 
 namespace tidemark::takeover {
+namespace {
+constexpr Nanos kReadInterval = 250ms;
+}
 
 Accession::Accession(env::Env env, ship::Terms terms, Route route, Events events)
     : env_(env), terms_(std::move(terms)), events_(std::move(events)) {
@@ -31,7 +35,18 @@ void Accession::await_word_of(const std::string& old_owner) {
   if (old_owners_word_) return;
   old_owners_word_.emplace(
       env_, Title::Question{terms_.shard, terms_.epoch, old_owner, {}, true},
-      Title::Events{events_.has_operators_word, events_.on_change, events_.on_superseded});
+      Title::Events{[this] { return is_etcd_vouched_for_ && events_.has_operators_word(); },
+                    events_.on_change, events_.on_superseded});
+  read_vouching();
+}
+
+void Accession::read_vouching() {
+  auto note = [this](const Result<site::Doubt>& doubt) {
+    is_etcd_vouched_for_ = doubt && doubt->is_vouched_for();
+    if (!old_owners_word_->is_clear()) timer_->set(kReadInterval);
+  };
+  site::read_as_evidence(env_.etcd, lifetime_.guard([](Callback<> then) { then(); }),
+                         lifetime_.guard(note));
 }
 
 bool Accession::is_done() const {

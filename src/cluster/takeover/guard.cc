@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/rules.h"
 #include "ship/voucher.h"
+#include "site/continuity.h"
 
 namespace tidemark::takeover {
 namespace {
@@ -395,9 +396,10 @@ mirror::Links Guard::wanted_links() {
   return links;
 }
 
-bool Guard::has_old_heir_terms() const {
+bool Guard::is_key_outdated() const {
   return !registered_.empty() &&
-         key_.value().heir_terms().SerializeAsString() != events_.heir_terms().SerializeAsString();
+         (key_.entry().revision == doubted_at_ || key_.value().heir_terms().SerializeAsString() !=
+                                                      events_.heir_terms().SerializeAsString());
 }
 
 void Guard::change_key() {
@@ -408,7 +410,7 @@ void Guard::change_key() {
       key_.value().trail().earlier_size() > (trail_ ? trail_->earlier_tails() : 0);
   const bool is_settled =
       is_aside_ || (in_doubt_.empty() && !is_displaced_ && wanted == registered_ &&
-                    !holds_spent_tails && !has_old_heir_terms());
+                    !holds_spent_tails && !is_key_outdated());
   proposed_ = is_settled || is_busy_ || in_doubt_.size() >= kMostInDoubt ? mirror::Links{} : wanted;
 
   if (is_busy_ || now < next_call_) return;
@@ -474,6 +476,15 @@ void Guard::step_sealing() {
 void Guard::read() {
   is_busy_ = true;
   key_.read([this](const Status&) { on_etcd_answer(); });
+  if (!registered_.empty() && rule_holds("write-a-doubted-key-anew")) read_doubt();
+}
+
+// Nobody could stand in on such a key, so it is written anew.
+void Guard::read_doubt() {
+  auto note = [this, written_at = key_.entry().revision](const Result<site::Doubt>& doubt) {
+    if (doubt && doubt->covers(written_at)) doubted_at_ = written_at;
+  };
+  site::read_noted_doubt(env_.etcd, lifetime_.guard(note));
 }
 
 void Guard::write(mirror::ShardKey::State state, mirror::Links links, Lsn end) {
@@ -578,7 +589,7 @@ bool Guard::is_too_starved() const {
 
 std::string Guard::obstacle_after_a_loss() const {
   if (const std::string why = why_not_mirrored(); !why.empty()) return "it " + why;
-  return binds(registered_) && !has_old_heir_terms() ? "" : "its key in etcd is not up to date";
+  return binds(registered_) && !is_key_outdated() ? "" : "its key in etcd is not up to date";
 }
 
 std::string Guard::exposure() const {

@@ -130,11 +130,12 @@ class Guard {
   void watch_starvation();
   void step_aside_if_stuck();
   mirror::Links wanted_links();
-  bool has_old_heir_terms() const;
+  bool is_key_outdated() const;
   std::string why_not_mirrored() const;
   void change_key();
   void step_sealing();
   void read();
+  void read_doubt();
   void write(mirror::ShardKey::State state, mirror::Links links, Lsn end = {});
   void adopt();
   void on_etcd_answer();
@@ -160,6 +161,7 @@ class Guard {
   std::vector<mirror::Links> in_doubt_;  // What swaps from the key's revision have named.
   mirror::Links proposed_;               // For the next swap, once they hold all that was answered.
   bool is_busy_ = false;
+  env::Revision doubted_at_{-1};  // The key's, when it was found to be from before a break of etcd.
   bool is_hearing_etcd_ = false;  // Its answer has come in this turn.
   Nanos next_read_{};
   Nanos next_call_{};

@@ -3,6 +3,7 @@
 #include "base/rules.h"
 #include "notes/notebook.h"
 #include "ship/protocol.h"
+#include "takeover/key_evidence.h"
 
 namespace tidemark::takeover {
 namespace {
@@ -39,13 +40,13 @@ bool Objection::has_served_since() const {
 }
 
 void Objection::read_key() {
-  key_.read([this](const Status& read) {
+  read_key_as_evidence(env_.etcd, key_, lifetime_, [this](const Result<bool>& is_doubted) {
     if (is_overruled_) return;
     timer_->set(kRetryDelay);
-    if (!read) return;
+    if (!is_doubted) return;
     const wire::Owner& heir = wire::last_move(epoch_, shard_);
     const bool is_forgotten = wire::is_later(heir, mirror::owner_in(key_.value(), epoch_.number()));
-    if (!is_forgotten && !has_served_since()) return give_up();
+    if (!is_forgotten && !*is_doubted && !has_served_since()) return give_up();
     if (!heir_.node().empty()) return;
     env_.log.warn("{}: waits for {}, as it has gone past a handover to it that etcd forgot", shard_,
                   heir.node());

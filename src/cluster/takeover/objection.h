@@ -23,7 +23,7 @@ class Objection {
   Objection(env::Env env, const store::Store& store, std::string shard, wire::Epoch epoch,
             Events events);
 
-  // The handover stands in etcd, or the heir may have served.
+  // The handover stands in etcd, beyond doubt, or the heir may have served.
   bool is_overruled() const { return is_overruled_; }
   bool asks_the_heir() const { return !heir_.node().empty(); }
 
@@ -45,6 +45,7 @@ class Objection {
   wire::Register<mirror::ShardKey> key_;
   env::Dialer heir_;
   std::unique_ptr<env::Timer> timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::takeover

@@ -1,9 +1,8 @@
 #include "takeover/seal_watch.h"
 
-#include <fmt/ranges.h>
-
 #include "base/rules.h"
 #include "takeover/advice.h"
+#include "takeover/key_evidence.h"
 
 namespace tidemark::takeover {
 namespace {
@@ -40,9 +39,12 @@ void SealWatch::on_complete(const cut::CompleteCut& cut) {
 
 void SealWatch::check() {
   peers_.ask_again();
-  key_.read([this, cuts = std::exchange(unchecked_, {})](const Status& read) mutable {
-    read&& options_.seal.is(key_.entry()) ? on_checked(std::move(cuts)) : events_.on_end();
-  });
+  auto on_read = [this, cuts = std::exchange(unchecked_, {})](const Result<bool>& doubted) mutable {
+    if (!doubted || !options_.seal.is(key_.entry())) return events_.on_end();
+    is_doubted_ = *doubted;
+    on_checked(std::move(cuts));
+  };
+  read_key_as_evidence(env_.etcd, key_, lifetime_, std::move(on_read));
 }
 
 void SealWatch::on_checked(std::vector<cut::CompleteCut> cuts) {
@@ -51,27 +53,22 @@ void SealWatch::on_checked(std::vector<cut::CompleteCut> cuts) {
     mirror::ShardKey voided = options_.seal.shard_key;
     voided.set_serial(voided.serial() + 1);
     voided.set_is_void(true);
+    options_.seal.pass_on_to(voided);
     return key_.swap(voided, [this](wire::Swap) { events_.on_end(); });
   }
   timer_->set(unchecked_.empty() ? kReadInterval : 0ns);
-  if (verdict() != notes::Verdict::kServe) return;
-  // The watch is handed on, so that the site's nodes may restart one at a time.
-  options_.saw_it_made = true;
-  if (rule_holds("hand-the-watch-on")) peers_.say_seal_is_trusted();
-  events_.on_cuts(std::move(cuts));
+  if (is_trusted()) events_.on_cuts(std::move(cuts));
 }
 
 notes::Verdict SealWatch::verdict() const {
-  return judge_seal(peers_.statements(), options_.saw_it_made, env_.clock.steady() - began_at_);
+  return judge_seal(peers_.statements(), is_doubted_ == false, env_.clock.steady() - began_at_);
 }
 
 std::string SealWatch::obstacle() const {
-  if (verdict() != notes::Verdict::kWait ||
-      env_.clock.steady() - began_at_ < notes::kPatienceWithPeers)
-    return "";
+  if (is_doubted_ != true) return "";
   return fmt::format(
-      "none of the nodes that would know of later writes ({}) has run ever since it went ({})",
-      fmt::join(options_.peers, ", "), kAdviceToConfirm);
+      "only etcd says where its writes end, and most of etcd's members have restarted since ({})",
+      kAdviceToConfirm);
 }
 
 }  // namespace tidemark::takeover

@@ -3,8 +3,8 @@
 // Invariant: a cut is passed on only if a read of the key that ended before this joined the cuts,
 // and one that began after the cut was complete, show the same seal. The shard's node unseals
 // before it answers, so no write beyond the seal was answered before that cut. Since etcd itself
-// may have gone back, the shard's peers must also know of no such write; if they do, the seal is
-// made void.
+// may have gone back, the seal must be evidence by site/continuity.h. If the shard's peers know of
+// such a write, it is made void, whatever the operator says.
 #pragma once
 
 #include "cut/cuts.h"
@@ -20,7 +20,6 @@ class SealWatch {
     std::string shard;
     mirror::KeyState seal;  // As read from etcd.
     std::vector<std::string> peers;
-    bool saw_it_made = false;  // As in judge_seal().
   };
   struct Events {
     Callback<std::vector<cut::CompleteCut>> on_cuts;
@@ -46,10 +45,12 @@ class SealWatch {
   Events events_;
   Nanos began_at_;
   wire::Register<mirror::ShardKey> key_;
+  std::optional<bool> is_doubted_;  // At the last read.
   notes::NoteClient peers_;
   std::vector<cut::CompleteCut> unchecked_;  // A read ends in two seconds, which bounds them.
   std::unique_ptr<env::Timer> timer_;        // Not set while a read is under way.
   std::unique_ptr<cut::Gate> gate_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::takeover

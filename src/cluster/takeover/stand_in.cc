@@ -5,12 +5,12 @@
 namespace tidemark::takeover {
 
 StandIn::StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const Shard& shard,
-                 const mirror::KeyState& seal, bool saw_it_made, Callback<> on_end)
+                 const mirror::KeyState& seal, Callback<> on_end)
     : local_copy_(shard.local_copy),
       volumes_(shard.terms.volumes),
       end_(Lsn{seal.shard_key.end()}),
       watch_(
-          env, cuts, {shard.terms.shard, seal, shard.peers, saw_it_made},
+          env, cuts, {shard.terms.shard, seal, shard.peers},
           {[this](const std::vector<cut::CompleteCut>& checked) { to_standby_.add_cuts(checked); },
            std::move(on_end)}),
       to_standby_(env, shard.terms, seal.shard_key,

@@ -19,9 +19,9 @@ class StandIn {
     std::set<std::string> companions;  // As in group/companions.h, if it has a local copy.
   };
 
-  // `seal` has been read from etcd. The last two are SealWatch's.
+  // `seal` has been read from etcd. `on_end` is SealWatch's.
   StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const Shard& shard,
-          const mirror::KeyState& seal, bool saw_it_made, Callback<> on_end);
+          const mirror::KeyState& seal, Callback<> on_end);
 
   ship::SenderStatus status() const { return to_standby_.status(); }
   // Why the recovery point cannot advance until the shard's node is back. Empty if it can.

@@ -25,34 +25,22 @@ Station::Station(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, std::
               {[this] { leader_.send(wire::pack(report_)); }, [](const env::Message&) {}}) {
   report_.set_version(mirror::kVersion);
   on_change();
-  read_first_keys();
-}
-
-void Station::read_first_keys() {
-  env_.etcd.get_prefix(mirror::kKeyPrefix, lifetime_.guard([this](const auto& entries) {
-    if (!entries) return first_read_timer_->set(1s);
-    began_at_ = {};
-    for (const auto& [key, entry] : *entries) began_at_ = std::max(began_at_, entry.revision);
-  }));
 }
 
 void Station::take_operators_word() { trusted_until_ = env_.clock.steady() + kWordLasts; }
 
-void Station::trust_seals() {
-  constexpr env::Revision kBeforeAll{-1};
-  if (std::exchange(began_at_, kBeforeAll) == kBeforeAll) return;
-  lifetime_.renew();
-  first_read_timer_->cancel();
-  set_group(group_);
+// The order is repeated, and slow calls must get to their end.
+void Station::trust_etcd() {
+  if (!vouching_ || vouching_->has_ended())
+    vouching_.emplace(env_, env_.clock.steady() + kWordLasts);
 }
 
 void Station::set_leader(const std::string& leader) {
   if (leader != node_) {
     takeover_leader_.reset();
   } else if (!takeover_leader_) {
-    takeover_leader_ =
-        std::make_unique<TakeoverLeader>(env_, cuts_, pacing_, group_, report_, began_at_,
-                                         std::bind_front(&Station::note_owner, this));
+    takeover_leader_ = std::make_unique<TakeoverLeader>(
+        env_, cuts_, pacing_, group_, report_, std::bind_front(&Station::note_owner, this));
   }
   leader_.aim_at(takeover_leader_ ? "" : leader);
 }

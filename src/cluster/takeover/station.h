@@ -4,6 +4,7 @@
 #pragma once
 
 #include "mirror/tail_keeper.h"
+#include "site/continuity_keeper.h"
 #include "takeover/takeover_leader.h"
 
 namespace tidemark::takeover {
@@ -23,9 +24,7 @@ class Station {
   void set_lost(const std::string& shard, bool is_lost);
   void note_keeping_up() { keeper_.note_keeping_up(); }
   void note_key(const std::string& shard, const mirror::ShardKey& shard_key);
-  // The operator says that etcd has not gone backwards, so seals from before this node's start
-  // count.
-  void trust_seals();
+  void trust_etcd();  // The operator says that it has forgotten nothing of a node that is away.
   void take_operators_word();  // That no other node or site serves in its place.
   bool has_operators_word() const { return env_.clock.steady() < trusted_until_; }  // Of late.
   // Of the same epoch. A takeover leader begins anew, as at a new leader.
@@ -43,7 +42,6 @@ class Station {
  private:
   void on_change();
   void note_owner(const std::string& shard, const mirror::ShardKey& shard_key);
-  void read_first_keys();
 
   env::Env env_;
   cut::Cuts& cuts_;
@@ -55,12 +53,10 @@ class Station {
   std::set<std::string> present_;
   std::set<std::string> lost_;
   mirror::proto::Report report_;
-  env::Revision began_at_{INT64_MAX};  // The latest of the keys when it first read them.
-  std::unique_ptr<env::Timer> first_read_timer_ = env_.loop.timer([this] { read_first_keys(); });
+  std::optional<site::Vouching> vouching_;
   mirror::TailKeeper keeper_;
   std::unique_ptr<TakeoverLeader> takeover_leader_;
   env::Dialer leader_;
-  Lifetime lifetime_;
   Lifetime news_;
 };
 

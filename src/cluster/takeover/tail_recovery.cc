@@ -4,6 +4,7 @@
 #include "mirror/trail.h"
 #include "notes/note_client.h"
 #include "ship/voucher.h"
+#include "takeover/key_evidence.h"
 
 namespace tidemark::takeover {
 namespace {
@@ -35,7 +36,16 @@ void TailRecovery::claim_soon() {
 
 void TailRecovery::read() {
   awaits_accession_ = false;
-  key_.read([this](const Status&) { on_key(); });
+  if (!has_inherited()) return key_.read([this](const Status&) { on_key(); });
+  read_key_as_evidence(env_.etcd, key_, lifetime_, [this](const Result<bool>& is_doubted) {
+    if (!is_doubted) return timer_->set(kRetryDelay);
+    is_doubted_ = *is_doubted;
+    on_key();
+  });
+}
+
+bool TailRecovery::has_inherited() const {
+  return owner().number() != 0 && store_.head() == Lsn{owner().began().lsn()};
 }
 
 void TailRecovery::on_key() {
@@ -194,11 +204,10 @@ void TailRecovery::claim() {
   // If the store stayed open, a power cut could still take records that a stand-in has shipped.
   if (store_.durable() < store_.head()) return timer_->set(kSyncWait);
   if (!events_.may_unseal()) return finish();
-  const bool has_inherited = owner().number() != 0 && store_.head() == Lsn{owner().began().lsn()};
   const bool is_forgotten = !is_own(key_.value());
   awaits_accession_ =
-      has_inherited && (is_forgotten || key_.value().state() == mirror::ShardKey::HANDING_OVER) &&
-      rule_holds("the-standby-stores-an-heir") && !events_.has_acceded(is_forgotten);
+      has_inherited() && (is_forgotten || key_.value().state() == mirror::ShardKey::HANDING_OVER) &&
+      rule_holds("the-standby-stores-an-heir") && !events_.has_acceded(is_forgotten || is_doubted_);
   if (awaits_accession_) return timer_->set(kRetryDelay);
   const bool stays_sealed = may_stay_sealed();
   if (stays_sealed && key_.value().state() == mirror::ShardKey::SEALED) {
@@ -207,6 +216,7 @@ void TailRecovery::claim() {
   mirror::ShardKey next = mirror::alone_after(key_.value(), terms_.epoch.number(), owner());
   if (stays_sealed) {
     next = key_.value();
+    next.clear_rests_on();
     next.set_serial(next.serial() + 1);
     next.set_state(mirror::ShardKey::SEALED);
     next.set_end(std::to_underlying(store_.head()));

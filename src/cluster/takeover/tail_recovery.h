@@ -70,6 +70,7 @@ class TailRecovery {
   void accuse(const std::string& who);
   bool lacks_sealed_records() const;
   ship::VolumeSizes open_volumes() const;
+  bool has_inherited() const;
 
   env::Env env_;
   store::Store& store_;
@@ -87,6 +88,7 @@ class TailRecovery {
   bool has_heard_its_tails_ = false;  // All that the key names.
   bool awaits_store_ = false;
   bool awaits_accession_ = false;
+  bool is_doubted_ = false;  // The key, by site/continuity.h. Only an heir finds that out.
   std::unique_ptr<env::Timer> timer_;
   LastSecret last_secret_;
   Lifetime lifetime_;

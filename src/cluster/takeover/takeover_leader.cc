@@ -19,14 +19,12 @@ constexpr Nanos kNameAfter = 1500ms;  // A shard that has been absent for less m
 
 TakeoverLeader::TakeoverLeader(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing,
                                const Group& group, const mirror::proto::Report& own,
-                               const env::Revision& began_at,
                                Callback<const std::string&, const mirror::ShardKey&> on_key)
     : env_(env),
       cuts_(cuts),
       pacing_(pacing),
       group_(group),
       own_(own),
-      began_at_(began_at),
       on_key_(std::move(on_key)),
       timer_(env.loop.timer([this] { look(); })),
       callers_(env.network, mirror::kTakeoverLeaderService,
@@ -77,7 +75,6 @@ void TakeoverLeader::on_reports() {
       continue;
     }
     state.absent_since.reset();
-    state.is_from_before = false;
     state.collector.reset();
     state.stand_in.reset();
   }
@@ -102,7 +99,7 @@ void TakeoverLeader::look_soon() {
 }
 
 void TakeoverLeader::look() {
-  // Only a serial that was known before the read began can show that etcd went backwards.
+  // Its own writes get a higher serial than any that a node has seen, even if etcd went backwards.
   auto note_serials = [this](const mirror::proto::Report& report) {
     for (const auto& [shard, serial] : report.serials()) {
       const auto state = cases_.find(shard);
@@ -128,7 +125,6 @@ void TakeoverLeader::look() {
 }
 
 void TakeoverLeader::on_keys(std::map<std::string, env::Entry> entries) {
-  bool went_back = false;
   for (auto& [shard, state] : cases_) {
     const env::Entry& entry = entries[mirror::key_of(shard)];
     if (!state.key.is(entry)) {
@@ -141,25 +137,10 @@ void TakeoverLeader::on_keys(std::map<std::string, env::Entry> entries) {
       state.ordered_until = Nanos::min();
       on_key_(shard, key->shard_key);
     }
-    const std::uint64_t serial = state.key.shard_key.serial();
-    went_back |= serial < state.highest_serial && state.stale_value != entry.value;
-    state.highest_serial = std::max(state.highest_serial, serial);
+    state.highest_serial = std::max(state.highest_serial, state.key.shard_key.serial());
   }
-  went_back &= rule_holds("void-when-etcd-goes-back");
-  if (went_back) env_.log.warn("etcd has gone backwards: no takeover relies on what it holds");
-
   for (auto& [shard, state] : cases_) {
-    if (went_back) state.stale_value = state.key.entry.value;
-    if (state.stale_value != state.key.entry.value) {
-      state.stale_value.reset();
-      if (state.absent_since) act(shard, state);
-      continue;
-    }
-    state.collector.reset();
-    state.stand_in.reset();
-    mirror::ShardKey voided = state.key.shard_key;
-    voided.set_is_void(true);
-    write(shard, state, voided);
+    if (state.absent_since) act(shard, state);
   }
   hand_over();
 }
@@ -169,7 +150,6 @@ void TakeoverLeader::act(const std::string& shard, Case& absent) {
   if (shard_key.epoch() != group_.epoch || shard_key.is_void()) return;
   // A later owner has other peers, and on_owners() follows. An earlier one's value is stale.
   if (!wire::same(shard_key.owner(), owner_of(shard))) return;
-  absent.is_from_before |= absent.key.entry.revision <= began_at_;
   const StandIn::Shard& configured = group_.shards.at(shard);
   const auto orphaned = std::ranges::count_if(
       shard_key.tails(), [this](const auto& tail) { return orphans_.contains(tail.id()); });
@@ -186,11 +166,11 @@ void TakeoverLeader::act(const std::string& shard, Case& absent) {
         mirror::Collector::Events{[this, &shard, &absent] { seal_if_fenced(shard, absent); }});
   } else if (mirror::is_sealed(shard_key) && !absent.stand_in) {
     env_.log.info("{}: its last writes are safe; standing in for its node", shard);
-    absent.stand_in = std::make_unique<StandIn>(env_, cuts_, pacing_, configured, absent.key,
-                                                !absent.is_from_before, [this, &absent] {
-                                                  look_soon();
-                                                  absent.stand_in.reset();
-                                                });
+    absent.stand_in =
+        std::make_unique<StandIn>(env_, cuts_, pacing_, configured, absent.key, [this, &absent] {
+          look_soon();
+          absent.stand_in.reset();
+        });
   }
 }
 
@@ -209,6 +189,7 @@ void TakeoverLeader::seal_if_fenced(const std::string& shard, Case& absent) {
 void TakeoverLeader::write(const std::string& shard, Case& absent, mirror::ShardKey next) {
   if (std::exchange(absent.is_writing, true)) return;
   next.set_format(mirror::kVersion);
+  absent.key.pass_on_to(next);
   next.set_serial(absent.highest_serial + 1);
   env_.etcd.compare_and_swap(mirror::key_of(shard), absent.key.entry.revision,
                              next.SerializeAsString(),

@@ -39,10 +39,9 @@ struct AbsentShard {
 
 class TakeoverLeader {
  public:
-  // The references outlive it. `own` is this node's report. A key of a later revision than
-  // `began_at` was written while this node ran. `on_key` gets each new value.
+  // The references outlive it. `own` is this node's report. `on_key` gets each new value.
   TakeoverLeader(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const Group& group,
-                 const mirror::proto::Report& own, const env::Revision& began_at,
+                 const mirror::proto::Report& own,
                  Callback<const std::string&, const mirror::ShardKey&> on_key);
 
   // Call when `own` has changed. No shard that it names has a stand-in when this returns.
@@ -59,9 +58,7 @@ class TakeoverLeader {
     Nanos key_since{};
     Nanos ordered_until = Nanos::min();
     std::uint64_t highest_serial = 0;
-    std::optional<Bytes> stale_value;  // What the key held when etcd was seen to go backwards.
     bool is_writing = false;
-    bool is_from_before = false;  // Its absence began before this node did.
     std::unique_ptr<mirror::Collector> collector;
     std::unique_ptr<StandIn> stand_in;
   };
@@ -90,7 +87,6 @@ class TakeoverLeader {
   bandwidth::Client& pacing_;
   const Group& group_;
   const mirror::proto::Report& own_;
-  const env::Revision& began_at_;
   Callback<const std::string&, const mirror::ShardKey&> on_key_;
   std::map<wire::CallerId, mirror::proto::Report> reports_;
   std::set<std::uint64_t> orphans_;

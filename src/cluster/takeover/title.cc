@@ -70,9 +70,9 @@ std::string Title::problem() const {
   if (is_clear_ || env_.clock.steady() - began_at_ < kQuietWait) return "";
   return fmt::format(
       "waits for {0}{1} to say who owns it. If you know that {0} does not serve it, and has not "
-      "since this node did, run `tidemark confirm --site {2}`",
+      "since this node did, run `tidemark confirm --site {2}{3}`",
       question_.local_copy, question_.standby_copies.empty() ? "" : " or the standby",
-      question_.epoch.source_site());
+      question_.epoch.source_site(), question_.must_know_this_owner ? " --trust-etcd" : "");
 }
 
 }  // namespace tidemark::takeover

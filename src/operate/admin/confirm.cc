@@ -50,9 +50,9 @@ Status confirm(Desk& desk, const std::string& site, bool is_meant, bool trusts_e
       site, other));
   if (trusts_etcd) {
     desk.say(
-        fmt::format("You also vouch that the etcd of {} has not been put back from a backup. If it "
-                    "has, cuts may "
-                    "pass the last writes of a host that is away.",
+        fmt::format("You also vouch that the etcd of {} has not been put back from a backup, or "
+                    "that no host that is away has answered since that was made. If one has, cuts "
+                    "may pass its last writes, and its shards may be served without them.",
                     site));
   } else if (!ours.silent.empty()) {
     desk.say("The whole image may wait for a host that is away, unless you add --trust-etcd.");
@@ -60,8 +60,8 @@ Status confirm(Desk& desk, const std::string& site, bool is_meant, bool trusts_e
   if (!status.local_copies.empty() && !ours.silent.empty()) {
     const auto silent = std::views::keys(ours.silent);
     desk.say(
-        fmt::format("You also vouch that etcd has forgotten no handover to {}, nor that a shard "
-                    "served there again. If it has, that shard will serve "
+        fmt::format("You also vouch that etcd has forgotten no handover to {}. If it has, that "
+                    "shard will serve "
                     "without the writes since.",
                     status::name_a_few({silent.begin(), silent.end()})));
   }

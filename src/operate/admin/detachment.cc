@@ -100,27 +100,48 @@ Status check_none_is_held(const config::Config& config, const status::SiteStatus
   return {};
 }
 
+// Repeats `order` until the site's record shows it.
+Status record(Desk& desk, const std::string& site, const proto::Request& order,
+              const std::function<bool(const wire::SiteRecord&)>& shows_it) {
+  for (const Nanos deadline = desk.now() + kPatience;; desk.sleep(kPollInterval)) {
+    const auto answers = desk.order(site, order);
+    TRY(answers);
+    if (!answers->nodes.empty() && shows_it(answers->highest)) return {};
+    if (answers->nodes.empty() || desk.now() > deadline) {
+      return fail("site {} has not recorded the change. Mend what follows and run this again:{}",
+                  site, causes_of(summarize(desk.config(), site, *answers)));
+    }
+  }
+}
+
+// So the source can tell a standby whose etcd has lost the detach; see node/forgotten_detaches.h.
+Status note_at_source(Desk& desk, const std::vector<std::uint64_t>& shard_ids,
+                      const wire::Epoch& epoch, const wire::SiteRecord& standby) {
+  const std::uint64_t cut = standby.committed().number();
+  if (shard_ids.empty() || cut == 0 || standby.epoch().number() != epoch.number()) return {};
+  proto::Request order = planned_in(epoch);
+  order.mutable_detach()->mutable_ids()->Assign(shard_ids.begin(), shard_ids.end());
+  order.set_standby_cut(cut);
+  return record(desk, epoch.source_site(), order, [&](const wire::SiteRecord& source) {
+    return std::ranges::all_of(shard_ids, [&](std::uint64_t id) {
+      return wire::last_detach_at_standby(source, wire::ShardId{id}) >= cut;
+    });
+  });
+}
+
 }  // namespace
 
 Status dismiss(Desk& desk, const std::string& site, const std::vector<std::uint64_t>& shard_ids,
                const wire::Epoch& seen) {
   proto::Request order = planned_in(seen);
   order.mutable_detach()->mutable_ids()->Assign(shard_ids.begin(), shard_ids.end());
-  for (const Nanos deadline = desk.now() + kPatience;; desk.sleep(kPollInterval)) {
-    const auto answers = desk.order(site, order);
-    TRY(answers);
-    const wire::Members& members = answers->highest.members();
-    const bool is_done =
-        members.version() != 0 &&
-        std::ranges::find_first_of(members.shards(), shard_ids) == members.shards().end() &&
-        std::ranges::find_first_of(members.whole().left_behind(), shard_ids) ==
-            members.whole().left_behind().end();
-    if (is_done && !answers->nodes.empty()) return {};
-    if (answers->nodes.empty() || desk.now() > deadline) {
-      return fail("site {} has not recorded the change. Mend what follows and run this again:{}",
-                  site, causes_of(summarize(desk.config(), site, *answers)));
-    }
-  }
+  return record(desk, site, order, [&](const wire::SiteRecord& highest) {
+    const wire::Members& members = highest.members();
+    return members.version() != 0 &&
+           std::ranges::find_first_of(members.shards(), shard_ids) == members.shards().end() &&
+           std::ranges::find_first_of(members.whole().left_behind(), shard_ids) ==
+               members.whole().left_behind().end();
+  });
 }
 
 Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed,
@@ -129,7 +150,8 @@ Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed,
   const std::string source_site = desk.find_source();
   const status::Answers at_source = desk.ask(source_site);
   const status::SiteStatus source = summarize(config, source_site, at_source);
-  const status::SiteStatus standby = desk.look(config.other_site(source.site));
+  const status::Answers at_standby = desk.ask(config.other_site(source.site));
+  const status::SiteStatus standby = summarize(config, config.other_site(source.site), at_standby);
   // After a disaster it lets a standby that has lost a shard be promoted without it.
   const bool has_source = source.state != status::State::kUnreachable;
   if (!has_source && (shards.empty() || standby.state == status::State::kUnreachable)) {
@@ -176,6 +198,7 @@ Status detach(Desk& desk, std::vector<std::string> shards, bool is_confirmed,
   if (on_plan) on_plan(shards);
   if (!is_confirmed) return needs_yes("nothing was changed: add --yes to detach");
   const wire::Epoch& epoch = has_source ? source.epoch : standby.epoch;
+  if (has_source) TRY(note_at_source(desk, ids, epoch, at_standby.highest));
   if (has_source) TRY(dismiss(desk, source.site, absent_ids, epoch));
   // A site that is silent may have rejoined, and then waits for these shards.
   const bool may_be_standby = standby.state == status::State::kUnreachable

@@ -155,20 +155,19 @@ Promotion::Promotion(env::Env env, const config::Config& config, PromotionOption
 
 void Promotion::read_record(void (Promotion::*then)()) {
   if (options_.without_etcd) return (this->*then)();
-  site::read_record(
-      env_.etcd,
-      lifetime_.guard([this, then, held = held_](const Result<site::StoredRecord>& stored) {
+  site::read_record_as_evidence(
+      env_.etcd, lifetime_,
+      [this, then, held = held_](const Result<site::StoredRecord>& stored, bool may_be_old) {
         if (stored) {
           stored_ = *stored;
-          may_etcd_have_forgotten_ =
-              wire::is_refilled(stored_.record) || wire::has_forgotten(stored_.record, held);
+          may_etcd_have_forgotten_ = may_be_old || wire::has_forgotten(stored_.record, held);
           survey_.learn(stored_.record);
           return (this->*then)();
         }
         if (stored.error().code == EBADMSG) return finish(std::unexpected(stored.error()));
         if (++etcd_failures_ < kMaxEtcdFailures) return read_record(then);
         give_up_on_etcd(stored.error());
-      }));
+      });
 }
 
 void Promotion::note_records(const status::Answers& answers) {
@@ -177,7 +176,7 @@ void Promotion::note_records(const status::Answers& answers) {
 
 std::string_view Promotion::etcd_doubt() const {
   if (options_.without_etcd) return "without etcd";
-  return may_etcd_have_forgotten_ ? "as etcd was emptied or put back" : "";
+  return may_etcd_have_forgotten_ ? "as etcd was emptied or put back, or restarted as a whole" : "";
 }
 
 void Promotion::give_up_on_etcd(const Error& error) {

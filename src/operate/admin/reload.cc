@@ -378,11 +378,10 @@ class Reload {
     if (idle.empty()) return {};
     const auto lagging = desk_.await<Result<NodeOfShard>>([&](auto done) {
       wire::read_through_stall<NodeOfShard>(
-          std::bind_front(read_lagging_files_, std::ref(etcd), epoch_), std::move(done));
+          std::bind_front(read_lagging_files_, std::ref(etcd), epoch_, idle), std::move(done));
     });
     TRY(lagging);
     for (const auto& [shard, node] : *lagging) {
-      if (!idle.contains(shard)) continue;
       if (!options_.leaves_stale_files) {
         const bool must_rejoin = wire::feeds_second_copies(before_.at(source_).highest, source_);
         return fail(

@@ -23,7 +23,9 @@ struct ReloadOptions {
 
 // As notes::read_lagging_files.
 using NodeOfShard = std::map<std::string, std::string>;
-using ReadLaggingFiles = void (*)(env::Etcd&, std::uint64_t epoch, Callback<Result<NodeOfShard>>);
+using ReadLaggingFiles = void (*)(env::Etcd&, std::uint64_t epoch,
+                                  const std::set<std::string>& shards,
+                                  Callback<Result<NodeOfShard>>);
 
 // The desk has the file's config. `etcd_of` gives a site's etcd.
 Status reload(Desk& desk, const config::Document& file,

@@ -126,6 +126,7 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
              status::list_exports(in_use),
          admin::kNeedsYes});
   }
+  if (options.yes) drill.do_without_etcd();
   std::optional<history::SnapshotStatus> original;
   if (options.snapshot) {
     inspect::SiteSnapshots site(session.env(), session.config(), session.site());
@@ -136,6 +137,8 @@ Status start(Session& session, SiteDrill& drill, const DrillOptions& options) {
   }
   const auto status = session.await<Result<DrillStatus>>(
       [&](auto done) { original ? drill.start_from(*original, done) : drill.start(at, done); });
+  if (!status && status.error().code == EOWNERDEAD)
+    return admin::needs_yes("{}", status.error().message);
   TRY(status);
   print_exports(session, *status);
   fmt::print(stderr, "A drill is running at {}. What is written to it will be thrown away.\n",
@@ -261,7 +264,9 @@ void add_drill_commands(CLI::App& app) {
   };
   CLI::App& starting = add(
       "start", "Export the committed cut, writable, and list each volume with its NBD URI", start);
-  starting.add_flag("--yes", options->yes, "Replace another drill even if it has clients");
+  starting.add_flag(
+      "--yes", options->yes,
+      "Replace another drill even if it has clients, and start though a silent node may have one");
   CLI::Option* at = starting.add_option("--at", options->at, kAtHelp);
   starting.add_option("--snapshot", options->snapshot, "Clone this snapshot")->excludes(at);
   add("exports", "List the running drill's volumes, whatever its cut", list);

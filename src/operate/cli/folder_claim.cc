@@ -7,10 +7,11 @@ namespace {
 
 using Doubt = node::Provenance::Doubt;
 using Question = node::Provenance::Question;
+using Listing = node::FolderRoll::Listing;
 using setup::Stamp;
 
 std::vector<Question> open_questions(Session& session, const config::Node& self,
-                                     const setup::Stamps& stamps, bool is_unlisted) {
+                                     const setup::Stamps& stamps, Listing listing) {
   std::vector<Question> questions;
   if (stamps.of_shards != Stamp::kOwn) {
     // An operator deletes both when the authority is replaced.
@@ -19,7 +20,10 @@ std::vector<Question> open_questions(Session& session, const config::Node& self,
                             group::load_edition(session.env().disk, self.data_dir));
     questions.push_back({had_stamp ? Doubt::kLostItsStamp : Doubt::kNeverStamped});
   }
-  if (is_unlisted) questions.push_back({Doubt::kStranger});
+  if (listing == Listing::kLacking) questions.push_back({Doubt::kStranger});
+  if (listing == Listing::kUnknown) {
+    questions.push_back({.doubt = Doubt::kUnlisted, .folder_id = stamps.folder_id});
+  }
   for (const auto& [shard, stamp] : stamps.of_other_stores) {
     questions.push_back(
         {stamp == Stamp::kDamaged ? Doubt::kLostItsStamp : Doubt::kStranger, shard});
@@ -29,21 +33,21 @@ std::vector<Question> open_questions(Session& session, const config::Node& self,
 
 }  // namespace
 
-Result<bool> is_folder_unlisted(const group::Seat& seat, const setup::Stamps& stamps) {
-  if (stamps.folder_id.empty() || !seat.config.replicate) return false;
+Result<Listing> look_up_folder(const group::Seat& seat, const setup::Stamps& stamps) {
+  if (stamps.folder_id.empty() || !seat.config.replicate) return Listing::kListed;
   config::Config config = seat.config;
   config.nodes.erase(seat.node);  // Otherwise this process would listen at its address.
   const auto session = Session::open(std::move(config), seat.self().site, seat.node);
   TRY(session);
   node::FolderRoll roll((*session)->env(), seat.node);
-  return (*session)->await<bool>([&](auto done) { roll.lacks(stamps.folder_id, done); });
+  return (*session)->await<Listing>([&](auto done) { roll.look_up(stamps.folder_id, done); });
 }
 
 Status claim_folder(Session& session, const group::Seat& seat, const setup::Stamps& stamps,
-                    bool is_unlisted, node::FolderRoll& roll) {
+                    Listing listing, node::FolderRoll& roll) {
   const env::Env world = session.env();
   const config::Node& self = seat.self();
-  const auto questions = seat.config.replicate ? open_questions(session, self, stamps, is_unlisted)
+  const auto questions = seat.config.replicate ? open_questions(session, self, stamps, listing)
                                                : std::vector<Question>();
   for (const Question& question : questions) {
     std::optional<node::Provenance> provenance;
@@ -58,7 +62,9 @@ Status claim_folder(Session& session, const group::Seat& seat, const setup::Stam
   // A full disk must not keep a standby from starting.
   if (!id && id.error().code == ENOSPC) return {};
   TRY(id);
-  if (seat.config.replicate) roll.enrol(*id, stamps.folder_id.empty() || !questions.empty());
+  const bool was_judged = std::ranges::any_of(
+      questions, [](const Question& one) { return one.doubt != Doubt::kUnlisted; });
+  if (seat.config.replicate) roll.enrol(*id, stamps.folder_id.empty() || was_judged);
   return world.disk.remove(self.data_dir + "/" + node::kTrustedFolder);
 }
 

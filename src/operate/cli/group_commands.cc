@@ -9,7 +9,7 @@
 #include "cli/output.h"
 #include "cli/reader.h"
 #include "group/placement.h"
-#include "notes/etcd_note.h"
+#include "notes/lagging_files.h"
 #include "rejoin/carry_back.h"
 #include "restore/unmarked_rollback.h"
 

@@ -87,8 +87,8 @@ Status run_node(const NodeOptions& options) {
   TRY(stamps);
   TRY(check_no_twin(*seat));
   TRY(os::close_to_others(*lock, self.data_dir));
-  const auto is_unlisted = is_folder_unlisted(*seat, *stamps);
-  TRY(is_unlisted);
+  const auto listing = look_up_folder(*seat, *stamps);
+  TRY(listing);
   const auto opened = Session::open(seat->config, self.site, self.name);
   TRY(opened);
   Session& session = **opened;
@@ -98,7 +98,7 @@ Status run_node(const NodeOptions& options) {
   node::FolderRoll roll(session.env(), self.name);
   const env::Env world{runtime.clock(), runtime.loop(), disk, runtime.network(), roll, log};
   setup::XfsRoom room(runtime.loop(), disk, self.data_dir);
-  TRY(claim_folder(session, *seat, *stamps, *is_unlisted, roll));
+  TRY(claim_folder(session, *seat, *stamps, *listing, roll));
   const auto bundled = setup::KeyRing::read_bundle(seat->config.tls_dir);
   TRY(bundled);
   TRY(session.key_ring().keep_in(disk, self.data_dir, *bundled));

@@ -80,6 +80,10 @@ void check_etcd(const config::Config& config, const config::Site& site, const st
                  reply.error().message, member.port);
       continue;
     }
+    if (const auto start = prober.ask(member, etcd::start_time_request("/")); !start) {
+      report.add(kFailure, topic, "cannot tell when a member restarts, so no key is trusted: {}",
+                 start.error().message);
+    }
     clusters.insert(header_field(*reply, "cluster_id"));
     if (++answered == 1) check_history(prober, member, *reply, topic, report);
   }

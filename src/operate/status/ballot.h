@@ -3,7 +3,7 @@
 //
 // Every quorum has a copy of each shard. One without etcd also has all the copies of some shard, so
 // it shares a node with every other quorum. etcd itself decides between two that both use it,
-// unless it has lost writes since: a run then needs the larger quorum too.
+// unless it may have lost writes since: a run then needs the larger quorum too.
 #pragma once
 
 #include <set>

@@ -335,9 +335,10 @@ void doubt_refilled_etcd(const config::Config& config, const Answers& answers, S
   if (!wire::is_refilled(answers.highest) || !status.fitness.obstacle.empty()) return;
   const std::set<std::string> lacking = lacking_voters(config, status.site, answers);
   if (lacking.empty()) return;
-  status.fitness.obstacle =
-      fmt::format("its etcd was emptied or put back, and only {} can rule out an earlier promotion",
-                  name_a_few({lacking.begin(), lacking.end()}));
+  status.fitness.obstacle = fmt::format(
+      "its etcd was emptied or put back, or restarted as a whole, and only {} can rule out an "
+      "earlier promotion",
+      name_a_few({lacking.begin(), lacking.end()}));
   status.fitness.obstacle_code = kEtcdDegraded;
   status.problems.push_back({kEtcdDegraded, status.fitness.obstacle});
 }

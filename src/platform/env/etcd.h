@@ -39,6 +39,10 @@ class Etcd {
   virtual void read_clock(std::size_t /*member*/, Callback<Result<Nanos>> done) {
     done(fail("this etcd does not tell the time"));
   }
+  virtual std::size_t count_members() const = 0;
+  // A name for that member's process, which no other run of any member has. It answers only while
+  // it is in touch with a majority.
+  virtual void read_run(std::size_t member, Callback<Result<Bytes>> done) = 0;
 };
 
 }  // namespace tidemark::env

@@ -41,6 +41,12 @@ class Aside final : public env::Etcd {
   void read_clock(std::size_t member, Callback<Result<Nanos>> done) override {
     call(&Etcd::read_clock, std::move(done), member);
   }
+  std::size_t count_members() const override {
+    return (followed_ != nullptr ? followed_->sites.at(site_).etcd : members_).size();
+  }
+  void read_run(std::size_t member, Callback<Result<Bytes>> done) override {
+    call(&Etcd::read_run, std::move(done), member);
+  }
 
  private:
   // `done` only passes through the other thread: the loop, or this destructor, ends its life.

@@ -57,17 +57,36 @@ class Client final : public env::Etcd {
   }
 
   void read_clock(std::size_t member, Callback<Result<Nanos>> done) override {
-    members();
-    const config::Address& address = site_.etcd[member % site_.etcd.size()];
     auto on_reply = [done = std::move(done)](const Result<std::string>& reply) mutable {
       done(reply ? parse_date(*reply) : std::unexpected(reply.error()));
     };
-    each_member_
-        .try_emplace(config::format_address(address), io_, std::vector{address}, credentials_)
-        .first->second.submit({date_request(prefix_), std::move(on_reply)});
+    only(address_of(member)).submit({date_request(prefix_), std::move(on_reply)});
+  }
+
+  std::size_t count_members() const override {
+    return (followed_ != nullptr ? followed_->sites.at(site_.name) : site_).etcd.size();
+  }
+
+  void read_run(std::size_t member, Callback<Result<Bytes>> done) override {
+    const config::Address address = address_of(member);
+    auto on_reply = [address, done = std::move(done)](const Result<std::string>& time) mutable {
+      done(time ? fmt::format("{} {}", config::format_address(address), *time) : time);
+    };
+    only(address).submit({start_time_request(prefix_), std::move(on_reply)});
   }
 
  private:
+  const config::Address& address_of(std::size_t member) {
+    members();
+    return site_.etcd[member % site_.etcd.size()];
+  }
+
+  Members& only(const config::Address& address) {
+    return each_member_
+        .try_emplace(config::format_address(address), io_, std::vector{address}, credentials_)
+        .first->second;
+  }
+
   Members& members() {
     if (followed_ != nullptr && followed_->sites.at(site_.name).etcd != site_.etcd) {
       site_ = followed_->sites.at(site_.name);

@@ -29,6 +29,9 @@ using boost::system::error_code;
 
 constexpr std::uint64_t kMaxReplyBytes = 64 * kMiB;
 constexpr Nanos kHandshakeLimit = 20s;
+// A connection ends with its member's process. But a step of that host's clock changes the start
+// time that it shows, and all who ask must come to agree on that.
+constexpr Nanos kStartTimeLasts = 30s;
 
 }  // namespace
 
@@ -43,7 +46,7 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
     request_.set(http::field::host, config::format_address(member_));
     request_.set(http::field::content_type, "application/json");
     request_.prepare_payload();
-    wants_date_ = request.wants_date;
+    wants_ = request.wants;
     done_ = std::move(done);
     may_have_sent_ = false;
     if (!is_shaking_hands_) tls_ && !has_failed_ ? write() : dial();
@@ -74,6 +77,9 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   }
 
  private:
+  using Reply = http::response<http::string_body>;
+  using OnReply = std::function<void(Reply&)>;
+
   // A handler that goes on to `next`, unless the step failed or the owner has gone.
   auto then(const char* step, auto next) {
     return
@@ -141,20 +147,41 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
 
   void write() {
     may_have_sent_ = true;
-    http::async_write(*tls_, request_, then("send", [this](std::size_t) { read(); }));
+    const bool lacks_start_time = std::chrono::steady_clock::now() >= start_time_expiry_;
+    if (wants_ == Request::Wants::kStartTime && lacks_start_time) return read_start_time();
+    exchange(request_, [this](Reply& reply) {
+      if (wants_ == Request::Wants::kBody) return finish(std::move(reply.body()));
+      finish(wants_ == Request::Wants::kDate ? std::string(reply[http::field::date]) : start_time_);
+    });
   }
 
-  void read() {
+  void read_start_time() {
+    metrics_request_ = {http::verb::get, kMetricsPath, 11};
+    metrics_request_.set(http::field::host, config::format_address(member_));
+    exchange(metrics_request_, [this](const Reply& reply) {
+      auto time = parse_start_time(reply.body());
+      if (!time) return finish(std::move(time));
+      start_time_ = std::move(*time);
+      start_time_expiry_ = std::chrono::steady_clock::now() + kStartTimeLasts;
+      write();
+    });
+  }
+
+  void exchange(const http::request<http::string_body>& request, OnReply next) {
+    http::async_write(*tls_, request,
+                      then("send", [this, next = std::move(next)](std::size_t) { read(next); }));
+  }
+
+  void read(OnReply next) {
     parser_.emplace();
     parser_->body_limit(kMaxReplyBytes);
-    http::async_read(*tls_, buffer_, *parser_, then("read the reply", [this](std::size_t) {
-      auto& reply = parser_->get();
-      if (reply.result() == http::status::ok) {
-        return finish(wants_date_ ? std::string(reply[http::field::date])
-                                  : std::move(reply.body()));
-      }
-      finish(fail("HTTP {}: {}", reply.result_int(), describe_refusal(reply.body())));
-    }));
+    http::async_read(
+        *tls_, buffer_, *parser_,
+        then("read the reply", [this, next = std::move(next)](std::size_t) {
+          Reply& reply = parser_->get();
+          if (reply.result() == http::status::ok) return next(reply);
+          finish(fail("HTTP {}: {}", reply.result_int(), describe_refusal(reply.body())));
+        }));
   }
 
   void finish(Result<std::string> result) { std::exchange(done_, nullptr)(std::move(result)); }
@@ -169,7 +196,10 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   http::request<http::string_body> request_;
   std::optional<http::response_parser<http::string_body>> parser_;
   Callback<Result<std::string>> done_;
-  bool wants_date_ = false;
+  Request::Wants wants_ = Request::Wants::kBody;
+  http::request<http::string_body> metrics_request_;
+  std::string start_time_;
+  std::chrono::steady_clock::time_point start_time_expiry_;
   bool may_have_sent_ = false;
   bool is_shaking_hands_ = false;
   bool has_failed_ = false;  // The last handshake.

@@ -134,7 +134,7 @@ Request compaction_request(env::Revision oldest_kept) {
 
 Request date_request(const std::string& key) {
   Request request = get_request(key);
-  request.wants_date = true;
+  request.wants = Request::Wants::kDate;
   return request;
 }
 
@@ -146,6 +146,24 @@ Result<Nanos> parse_date(const std::string& reply) {
     return fail("etcd's date is not understood");
   }
   return std::chrono::seconds(timegm(&parts));
+}
+
+// Only a member that is in touch with a majority answers a read.
+Request start_time_request(const std::string& key) {
+  Request request = get_request(key);
+  request.wants = Request::Wants::kStartTime;
+  return request;
+}
+
+Result<std::string> parse_start_time(std::string_view metrics) {
+  constexpr std::string_view kName = "\nprocess_start_time_seconds ";
+  const std::size_t at = metrics.find(kName);
+  const std::string_view rest =
+      at == std::string_view::npos ? "" : metrics.substr(at + kName.size());
+  const std::string_view time = rest.substr(0, rest.find('\n'));
+  if (double seconds = 0; absl::SimpleAtod(std::string(time), &seconds) && seconds > 0)
+    return std::string(time);
+  return fail("its {} has no process_start_time_seconds: let etcd read /proc", kMetricsPath);
 }
 
 std::string describe_refusal(const std::string& reply) {

@@ -13,7 +13,8 @@ namespace tidemark::etcd {
 struct Request {
   std::string path;
   std::string body;
-  bool wants_date = false;  // The reply's Date header stands in for its body.
+  // What stands in for the reply's body: its Date header, or when the member's process started.
+  enum class Wants { kBody, kDate, kStartTime } wants = Wants::kBody;
 };
 
 using Entries = std::map<std::string, env::Entry>;
@@ -34,6 +35,10 @@ Request compaction_request(env::Revision oldest_kept);
 
 Request date_request(const std::string& key);
 Result<Nanos> parse_date(const std::string& reply);  // Since 1970.
+
+Request start_time_request(const std::string& key);
+inline constexpr const char* kMetricsPath = "/metrics";
+Result<std::string> parse_start_time(std::string_view metrics);  // As the member wrote it.
 
 // The cause given in a reply whose HTTP status is not 200.
 std::string describe_refusal(const std::string& reply);

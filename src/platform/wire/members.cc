@@ -47,4 +47,17 @@ void remove_member(SiteRecord& record, ShardId shard) {
   members.set_version(members.version() + 1);
 }
 
+void note_detach_at_standby(SiteRecord& record, ShardId shard, std::uint64_t cut) {
+  if (cut <= last_detach_at_standby(record, shard)) return;
+  Members& members = *record.mutable_members();
+  (*members.mutable_detached_at_standby())[std::to_underlying(shard)] = cut;
+  members.set_version(members.version() + 1);
+}
+
+std::uint64_t last_detach_at_standby(const SiteRecord& record, ShardId shard) {
+  const auto& cuts = record.members().detached_at_standby();
+  const auto found = cuts.find(std::to_underlying(shard));
+  return found == cuts.end() ? 0 : found->second;
+}
+
 }  // namespace tidemark::wire

@@ -25,5 +25,9 @@ void set_withheld(Epoch& epoch, const std::vector<std::string>& volumes);
 // Each raises the version if it changes anything.
 void add_member(SiteRecord& record, ShardId shard);
 void remove_member(SiteRecord& record, ShardId shard);
+void note_detach_at_standby(SiteRecord& record, ShardId shard, std::uint64_t cut);
+
+// By a source's record: the standby's newest commit when it last detached `shard`, or zero.
+std::uint64_t last_detach_at_standby(const SiteRecord& record, ShardId shard);
 
 }  // namespace tidemark::wire

@@ -63,7 +63,22 @@ const history::proto::State* SiteDrill::state_of(std::size_t line) const {
   return states_[line] ? &states_[line]->reply.state() : nullptr;
 }
 
+bool SiteDrill::is_any_silent() const {
+  return std::ranges::any_of(states_, [](const auto& answer) { return !answer; });
+}
+
 void SiteDrill::inspect(Callback<DrillStatus> done) {
+  keyed_runners_ = {};
+  describe([this, done = std::move(done)](DrillStatus status) mutable {
+    if (!is_any_silent()) return done(std::move(status));
+    key_.read([this, done = std::move(done)](Result<DrillKey::Nodes> runners) mutable {
+      keyed_runners_ = std::move(runners);
+      done(summarize());
+    });
+  });
+}
+
+void SiteDrill::describe(Callback<DrillStatus> done) {
   lines_.describe([this, done = std::move(done)](history::Answers states) mutable {
     states_ = std::move(states);
     done(summarize());
@@ -145,7 +160,9 @@ void SiteDrill::add_missing_parts(DrillStatus& status) const {
   for (std::size_t i = 0; i < states_.size(); ++i) {
     const history::Line& line = *lines_.all()[i];
     const history::proto::State* state = state_of(i);
-    if (state == nullptr && missing.contains(line.shard()))
+    const bool is_keyed = keyed_runners_ && keyed_runners_->contains(line.node()) &&
+                          rule_holds("etcd-knows-a-silent-nodes-drill");
+    if (state == nullptr && (is_keyed || missing.contains(line.shard())))
       status.silent_runners.insert(line.node());
     if (state == nullptr || state->has_drill() || !state->drill_ended_because().empty()) {
       unexplained.erase(line.shard());
@@ -285,13 +302,21 @@ void SiteDrill::begin(const DrillStatus& status) {
              "node, or run `tidemark drill stop --yes` first",
              *status.silent_runners.begin()));
   }
+  if (!keyed_runners_ && needs_etcd_ && attempts_ == 0) {
+    return finish(std::unexpected(
+        Error{fmt::format(
+                  "a copy does not answer, and may have a drill, which etcd cannot rule out ({}). "
+                  "Wait for it, or add --yes",
+                  keyed_runners_.error().message),
+              EOWNERDEAD}));
+  }
   std::optional<history::proto::Point> past = past_;
   const bool fits = past ? is_same(past->cut(), status.point.cut()) : shows_the_present(status);
   // A clone of some databases is not all that its cut has.
   auto has_it = [&](const std::string& shard) { return status.node_of.contains(shard); };
   const bool has_all = status.lacking_volumes.empty() &&
                        std::ranges::all_of(shards_of(past ? &*past : nullptr), has_it);
-  if (status.is_whole && fits && has_all && !original_) return finish(status);
+  if (status.is_whole && fits && has_all && !original_) return tell_etcd(status);
   if (refusal_ && !status.node_of.empty() && attempts_ == 0) {
     return finish(std::unexpected(*refusal_));
   }
@@ -306,7 +331,7 @@ void SiteDrill::begin(const DrillStatus& status) {
     return wait_timer_->set(kWaitForDisk);
   }
   if (!lines) return finish(std::unexpected(lines.error()));
-  stop(false, [this, lines = *lines, past](const Status& stopped) {
+  stop_on_copies(false, [this, lines = *lines, past](const Status& stopped) {
     if (!stopped) return finish(std::unexpected(stopped.error()));
     if (!past) return agree_on_cut(lines);
     history::proto::Pin order;
@@ -378,10 +403,26 @@ void SiteDrill::tell_the_other_copies(const DrillStatus& status) {
         std::ranges::count(lines_.all(), line->shard(), &history::Line::shard);
     return node == status.node_of.end() || (node->second == line->node() && are_all_heard);
   });
-  if (others.empty()) return finish(status);
+  if (others.empty()) return tell_etcd(status);
   history::proto::Request note;
   note.set_note_drill(true);
-  ask_all(others, note, kPatience, [this, status](const history::Answers&) { finish(status); });
+  ask_all(others, note, kPatience, [this, status](const history::Answers&) { tell_etcd(status); });
+}
+
+// Nobody writes to the drill before it has its names.
+void SiteDrill::tell_etcd(const DrillStatus& status) {
+  const auto nodes = std::views::values(status.node_of);
+  const auto runners =
+      is_any_silent() ? DrillKey::Nodes(nodes.begin(), nodes.end()) : DrillKey::Nodes{};
+  key_.write(runners, [this, status](const Status& written) {
+    if (written || !is_any_silent() || !needs_etcd_) return finish(status);
+    finish(std::unexpected(
+        Error{fmt::format(
+                  "a copy does not answer, and etcd has not noted the drill for it ({}). Run this "
+                  "again, or add --yes",
+                  written.error().message),
+              EOWNERDEAD}));
+  });
 }
 
 void SiteDrill::retry(const Error& error) {
@@ -402,7 +443,17 @@ history::Lines SiteDrill::lines_where(
   return lines;
 }
 
+// A key that stays costs at most another stop.
 void SiteDrill::stop(bool may_discard, Callback<Status> done) {
+  const bool ends_all = may_discard || (keyed_runners_ && summarize().silent_runners.empty());
+  stop_on_copies(may_discard,
+                 [this, ends_all, done = std::move(done)](const Status& stopped) mutable {
+                   if (!stopped || !ends_all) return done(stopped);
+                   key_.write({}, [done = std::move(done)](const Status&) mutable { done({}); });
+                 });
+}
+
+void SiteDrill::stop_on_copies(bool may_discard, Callback<Status> done) {
   history::proto::Request order;
   order.set_stop_drill(may_discard ? UINT64_MAX : 0);
   const history::Lines lines = lines_where([](const history::proto::State& state) {
@@ -425,7 +476,7 @@ bool SiteDrill::is_still_to_come(const history::proto::Point& point) const {
 }
 
 void SiteDrill::reserve(PointName at, bool is_pledge, Callback<Result<Reservation>> done) {
-  inspect([this, at, is_pledge, done = std::move(done)](const DrillStatus& status) mutable {
+  describe([this, at, is_pledge, done = std::move(done)](const DrillStatus& status) mutable {
     const Timetable table = timetable();
     const auto point = table.point_at(config_, site_, at);
     if (!point) return done(std::unexpected(point.error()));
@@ -494,7 +545,7 @@ void SiteDrill::await_holders(bool is_pledge, Callback<Status> done) {
   if (waits) {
     ++attempts_;
     wait_timer_ = env_.loop.timer([this, is_pledge, done = std::move(done)]() mutable {
-      inspect([this, is_pledge, done = std::move(done)](const DrillStatus&) mutable {
+      describe([this, is_pledge, done = std::move(done)](const DrillStatus&) mutable {
         await_holders(is_pledge, std::move(done));
       });
     });

@@ -8,6 +8,7 @@
 
 #include "history/snapshot_list.h"
 #include "inspect/committed_cut.h"
+#include "inspect/drill_key.h"
 #include "inspect/timetable.h"
 
 namespace tidemark::inspect {
@@ -47,12 +48,13 @@ class SiteDrill {
   void inspect(Callback<DrillStatus> done);
   // At the committed cut, or at a point of the history. A whole drill of just that is left as it
   // is, and any other is replaced. Fails if something was written to either, or a silent
-  // node has a part.
+  // node has a part. Fails with code EOWNERDEAD if etcd cannot rule that out.
   void start(std::optional<PointName> at, Callback<Result<DrillStatus>> done);
   // The same for a writable clone of a snapshot, which always replaces another drill.
   void start_from(const history::SnapshotStatus& snapshot, Callback<Result<DrillStatus>> done);
   // From now on start() fails with this, rather than replace a drill.
   void forbid_replacing(Error refusal) { refusal_ = std::move(refusal); }
+  void do_without_etcd() { needs_etcd_ = false; }  // From now on start() ignores that doubt.
   // On every copy that answered inspect(). Without `may_discard`, not where something was written.
   void stop(bool may_discard, Callback<Status> done);
   // Finds the point, which must not be partial, has its layers checked and keeps them for some
@@ -64,7 +66,11 @@ class SiteDrill {
 
  private:
   const history::proto::State* state_of(std::size_t line) const;
+  void describe(Callback<DrillStatus> done);  // As inspect(), by the copies alone.
   DrillStatus summarize() const;
+  void stop_on_copies(bool may_discard, Callback<Status> done);
+  bool is_any_silent() const;
+  void tell_etcd(const DrillStatus& status);
   Result<history::Lines> choose_copies(const history::proto::Point* past) const;
   Timetable timetable() const;
   std::vector<std::string> shards_of(const history::proto::Point* past) const;
@@ -99,6 +105,9 @@ class SiteDrill {
   Reservation reservation_;
   std::set<std::string> held_in_step_;  // The shards that were seen so since reserve().
   std::optional<Error> refusal_;
+  DrillKey key_{env_};
+  Result<DrillKey::Nodes> keyed_runners_;  // As of the last inspect(), if a copy was silent.
+  bool needs_etcd_ = true;
   int attempts_ = 0;
   Nanos patient_until_{};  // With a disk that hangs.
   wire::CutName committed_in_etcd_;

@@ -355,6 +355,7 @@ void Restoration::fence() {
       *next.mutable_durable() = position_of(part.incarnation, plan.goes_on_at);
       next.set_run(env_.loop.random());
     } else if (is_fenced(plan)) {
+      plan.key.pass_on_to(next);
       next.set_serial(next.serial() + 1);
       next.set_run(env_.loop.random());
     }

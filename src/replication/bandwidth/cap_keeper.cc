@@ -14,7 +14,8 @@ constexpr std::uint64_t kMostFileBytes = 64 * kKiB;
 }  // namespace
 
 CapKeeper::CapKeeper(env::Env env, std::string site, const std::string& data_dir)
-    : env_(env),
+    : WrappedEtcd(env.etcd),
+      env_(env),
       site_(std::move(site)),
       path_(data_dir + "/" + kCapKey),
       stored_(env::read_file(env.disk, path_, kMostFileBytes).value_or("")),

@@ -7,29 +7,16 @@
 #pragma once
 
 #include "bandwidth/cap.h"
+#include "env/wrapped_etcd.h"
 
 namespace tidemark::bandwidth {
 
-class CapKeeper final : public env::Etcd {
+class CapKeeper final : public env::WrappedEtcd {
  public:
   // Blocks.
   CapKeeper(env::Env env, std::string site, const std::string& data_dir);
 
   void get(const std::string& key, Callback<Result<env::Entry>> done) override;
-  void get_latest(const std::string& key, Callback<Result<env::Entry>> done) override {
-    env_.etcd.get_latest(key, std::move(done));
-  }
-  void get_prefix(const std::string& prefix,
-                  Callback<Result<std::map<std::string, env::Entry>>> done) override {
-    env_.etcd.get_prefix(prefix, std::move(done));
-  }
-  void compare_and_swap(const std::string& key, env::Revision expected, Bytes value,
-                        Callback<Result<std::optional<env::Revision>>> done) override {
-    env_.etcd.compare_and_swap(key, expected, std::move(value), std::move(done));
-  }
-  void read_clock(std::size_t member, Callback<Result<Nanos>> done) override {
-    env_.etcd.read_clock(member, std::move(done));
-  }
 
  private:
   void consider(const env::Entry& entry);

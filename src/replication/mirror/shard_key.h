@@ -30,6 +30,12 @@ struct KeyState {
   bool is(const env::Entry& other) const {
     return entry.revision == other.revision && entry.value == other.value;
   }
+  // When its owner last spoke for what it says. See site/continuity.h.
+  env::Revision rests_on() const {
+    return shard_key.rests_on() != 0 ? env::Revision{shard_key.rests_on()} : entry.revision;
+  }
+  // Call on a value that anyone else derives from this one: it is no newer evidence.
+  void pass_on_to(ShardKey& next) const { next.set_rests_on(std::to_underlying(rests_on())); }
 };
 
 Result<KeyState> parse_key(const std::string& shard, Result<env::Entry> entry);

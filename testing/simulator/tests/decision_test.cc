@@ -1,4 +1,5 @@
 // Promotions and switchovers that are interrupted as they decide, and run again among other nodes.
+#include "env/wrapped_etcd.h"
 #include "simulator/tests/scenario.h"
 #include "site/stored_record.h"
 
@@ -127,24 +128,14 @@ TEST(Decision, ANodeThatWasGivenUpStopsServingWhenItReturns) {
 }
 
 // Keeps a command's swap on its way to etcd until it is released.
-class SlowSwap : public env::Etcd {
+class SlowSwap : public env::WrappedEtcd {
  public:
-  explicit SlowSwap(env::Env env) : env_(env) {}
+  explicit SlowSwap(env::Env env) : WrappedEtcd(env.etcd), env_(env) {}
 
   env::Env env() { return {env_.clock, env_.loop, env_.disk, env_.network, *this, env_.log}; }
   bool is_held() const { return static_cast<bool>(release_); }
   void release() { release_(); }
 
-  void get(const std::string& key, Callback<Result<env::Entry>> done) override {
-    env_.etcd.get(key, std::move(done));
-  }
-  void get_latest(const std::string& key, Callback<Result<env::Entry>> done) override {
-    get(key, std::move(done));
-  }
-  void get_prefix(const std::string& prefix,
-                  Callback<Result<std::map<std::string, env::Entry>>> done) override {
-    env_.etcd.get_prefix(prefix, std::move(done));
-  }
   void compare_and_swap(const std::string& key, env::Revision expected, Bytes value,
                         Callback<Result<std::optional<env::Revision>>> /*done*/) override {
     release_ = [this, key, expected, value = std::move(value)] {

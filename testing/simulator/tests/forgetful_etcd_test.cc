@@ -1,4 +1,6 @@
-// An etcd that was emptied or put back is no proof that its site was never promoted.
+// An etcd that was emptied or put back is no proof that its site was never promoted, nor of
+// anything else that it lacks.
+#include "admin/detachment.h"
 #include "simulator/tests/scenario.h"
 
 namespace tidemark::simulator {
@@ -6,7 +8,8 @@ namespace {
 
 using testing::HasSubstr;
 
-enum class Loss { kEmptied, kPutBack };
+// A fresh backup lacks nothing that a node which slept through the promotion knows.
+enum class Loss { kEmptied, kPutBack, kPutBackFresh };
 
 class ForgetfulEtcd : public testing::TestWithParam<Loss> {
  protected:
@@ -19,9 +22,14 @@ class ForgetfulEtcd : public testing::TestWithParam<Loss> {
     cluster.run_for(1s);
   }
 
+  void take_a_fresh_backup() {
+    if (GetParam() == Loss::kPutBackFresh) backup = etcd().snapshot();
+  }
+
   fake::Etcd& etcd() { return cluster.world().etcd("west"); }
   void forget_a_promotion_that_west_1_missed() {
     cluster.machine("west-1").kill();
+    take_a_fresh_backup();
     ASSERT_OK(cluster.promote("west"));
     cluster.traffic().start(kLight);
     cluster.run_for(1s);
@@ -40,7 +48,7 @@ class ForgetfulEtcd : public testing::TestWithParam<Loss> {
   fake::Etcd::Snapshot backup;
 };
 
-// a-refilled-etcd-proves-nothing
+// a-refilled-etcd-proves-nothing, a-restarted-etcd-proves-nothing
 TEST_P(ForgetfulEtcd, ASecondPromotionWaitsForTheNodeThatServedTheFirst) {
   ASSERT_NO_FATAL_FAILURE(forget_a_promotion_that_west_1_missed());
   cluster.run_for(10s);
@@ -64,6 +72,7 @@ TEST_P(ForgetfulEtcd, ItWaitsEvenBeforeALeaderHasRefilledEtcd) {
 }
 
 TEST_P(ForgetfulEtcd, OneNodeIsEnoughAgainOnceEveryNodeHasBeenHeard) {
+  take_a_fresh_backup();
   etcd().roll_back(backup);
   cluster.run_for(10s);
   cluster.machine("west-0").kill();
@@ -73,6 +82,7 @@ TEST_P(ForgetfulEtcd, OneNodeIsEnoughAgainOnceEveryNodeHasBeenHeard) {
 }
 
 TEST_P(ForgetfulEtcd, ANodeThatIsGoneForGoodCanBeDoneWithout) {
+  take_a_fresh_backup();
   cluster.machine("west-0").kill();
   etcd().roll_back(backup);
   cluster.run_for(10s);
@@ -82,10 +92,68 @@ TEST_P(ForgetfulEtcd, ANodeThatIsGoneForGoodCanBeDoneWithout) {
   EXPECT_OK(cluster.read_back("west"));
 }
 
-INSTANTIATE_TEST_SUITE_P(Etcd, ForgetfulEtcd, testing::Values(Loss::kEmptied, Loss::kPutBack),
+INSTANTIATE_TEST_SUITE_P(Etcd, ForgetfulEtcd,
+                         testing::Values(Loss::kEmptied, Loss::kPutBack, Loss::kPutBackFresh),
                          [](const auto& one) {
-                           return one.param == Loss::kEmptied ? "Emptied" : "PutBack";
+                           return std::array{"Emptied", "PutBack", "PutBackFresh"}.at(
+                               std::to_underlying(one.param));
                          });
+
+TEST(OrdinaryFailover, NeedsOneNodeThoughEtcdHasRestartedInTurnAndLostAMember) {
+  Cluster cluster{1, kTwoShards};
+  fake::Etcd& etcd = cluster.world().etcd("west");
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.network().partition("east", "west");
+  cluster.machine("west-0").power_cut();
+  cluster.hosts().start("west-1");
+  cluster.run_for(6s);
+  for (std::size_t member = 0; member < fake::Etcd::kMembers; ++member) {
+    etcd.restart(member);
+    cluster.run_for(400ms);
+  }
+  etcd.faults().dead_members = {2};
+  cut_power(cluster, "east");
+  EXPECT_TRUE(cluster.fresh_status("west").is_promotable);
+  EXPECT_OK(cluster.promote("west"));
+}
+
+TEST(EmptiedEtcd, UndoesNoDetachOfAShardThatServes) {
+  Cluster cluster(1, {.east_nodes = 4, .shards = 4, .mirrors = config::Mirrors::kOff});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(2s);
+  for (const auto& [node, unused] : cluster.config().nodes) {
+    if (node != "east-1") cluster.network().partition("east-1", node);
+  }
+  cluster.machine("west-0").kill();
+  ASSERT_OK(cluster.await(
+      "two images", [&] { return cluster.fresh_status("west").newest.has_value(); }, 60s));
+  admin::Desk desk = cluster.desk();
+  ASSERT_OK(admin::detach(desk, {"s1"}, true));
+  cluster.machine("west-1").kill();
+  cluster.run_for(1s);
+  cluster.world().etcd("west").roll_back({});
+  cluster.hosts().start("west-0");
+  cluster.run_for(30s);
+  EXPECT_THAT(desk.look("west").coverage.outside_shards, testing::ElementsAre("s1"));
+}
+
+TEST(EmptiedEtcd, LetsNoCrashedHostBeRemovedWithStaleFiles) {
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
+  ASSERT_OK(cluster.start(kLight));
+  cluster.network().partition("east-2", "west");
+  cluster.run_for(200ms);
+  ASSERT_GT(first_shard_of(cluster, "east-2").journal_used_bytes(), 0);
+  cluster.machine("east-2").power_cut();
+  cluster.world().etcd("east").roll_back({});
+  cluster.run_for(30s);
+  config::Config file = cluster.config();
+  file.shards.erase("s2");
+  file.nodes.erase("east-2");
+  cluster.edit(file);
+  admin::Desk desk = cluster.desk();
+  EXPECT_FALSE(cluster.hosts().reload(desk, {.may_remove = true}));
+}
 
 }  // namespace
 }  // namespace tidemark::simulator

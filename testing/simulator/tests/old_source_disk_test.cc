@@ -285,7 +285,6 @@ class StaleSeal : public testing::Test {
   std::string shard = "s0";
 };
 
-// ask-peers-before-standing-in, peers-save-a-run-before-it-answers
 TEST_F(StaleSeal, FromASnapshotOfEtcdLetsNoCutPass) {
   const auto sealed = group.etcd().snapshot();
   for (const std::string& node : group.config().nodes_of("east")) {
@@ -296,7 +295,18 @@ TEST_F(StaleSeal, FromASnapshotOfEtcdLetsNoCutPass) {
   expect_no_cut_passes_until_it_is_back();
 }
 
-// peers-read-etcd-for-a-silent-node
+// ask-peers-before-standing-in, peers-save-a-run-before-it-answers
+TEST_F(StaleSeal, LetsNoCutPassOnAWordThatItsPeersKnowToBeWrong) {
+  const auto sealed = group.etcd().snapshot();
+  for (const std::string& node : group.config().nodes_of("east")) {
+    if (node != victim) group.machine(node).timing().background_job = {100ms, 100ms};
+  }
+  ASSERT_NO_FATAL_FAILURE(answer_again());
+  restart_the_site_on(sealed);
+  ASSERT_OK(group.confirm("east", /*trusts_etcd=*/true));
+  expect_no_cut_passes_until_it_is_back();
+}
+
 TEST_F(StaleSeal, LetsNoCutPassThoughItWasBrokenOutOfEveryPeersReach) {
   const auto sealed = group.etcd().snapshot();
   group.network().isolate(victim);
@@ -306,7 +316,6 @@ TEST_F(StaleSeal, LetsNoCutPassThoughItWasBrokenOutOfEveryPeersReach) {
   expect_no_cut_passes_until_it_is_back();
 }
 
-// a-seal-needs-a-watcher
 TEST_F(StaleSeal, LetsNoCutPassThoughItWasBrokenWhileItsPeersWereDown) {
   ASSERT_NO_FATAL_FAILURE(break_it_while_its_peers_are_down());
   expect_no_cut_passes_until_it_is_back();
@@ -339,7 +348,6 @@ TEST_F(StaleSeal, IsTrustedOnTheOperatorsWordAfterTheWholeSiteWasDown) {
   EXPECT_OK(group.await("whole cuts", [&] { return group.oracle().whole_cut() > newest; }, 8s));
 }
 
-// hand-the-watch-on
 TEST_F(StaleSeal, IsNotFearedWhileTheOtherNodesRestartOneAtATime) {
   for (int round = 0; round < 2; ++round) {
     for (const std::string& node : group.config().nodes_of("east")) {

@@ -1,5 +1,7 @@
 // Commands that stall, and go on when what they had decided on is no longer so.
+#include "env/wrapped_etcd.h"
 #include "simulator/tests/scenario.h"
+#include "site/continuity.h"
 #include "wire/etcd_stall.h"
 
 namespace tidemark::simulator {
@@ -8,9 +10,9 @@ namespace {
 using testing::HasSubstr;
 
 // Passes calls on to etcd, but stalls the first read, or the first swap, once it is armed.
-class StallingEtcd : public env::Etcd {
+class StallingEtcd : public env::WrappedEtcd {
  public:
-  explicit StallingEtcd(env::Env env) : env_(env) {}
+  explicit StallingEtcd(env::Env env) : WrappedEtcd(env.etcd), env_(env) {}
 
   env::Env env() { return {env_.clock, env_.loop, env_.disk, env_.network, *this, env_.log}; }
   bool is_stalled() const { return static_cast<bool>(wake_); }
@@ -22,6 +24,7 @@ class StallingEtcd : public env::Etcd {
   int reads_before_the_stall = 0;
 
   void get(const std::string& key, Callback<Result<env::Entry>> done) override {
+    if (key == site::kContinuityKey) return env_.etcd.get(key, std::move(done));
     if (failing_reads-- > 0) return done(fail("no answer"));
     if (reads_before_the_stall-- > 0) return env_.etcd.get(key, std::move(done));
     pass(stalls_a_read,
@@ -29,10 +32,6 @@ class StallingEtcd : public env::Etcd {
   }
   void get_latest(const std::string& key, Callback<Result<env::Entry>> done) override {
     get(key, std::move(done));
-  }
-  void get_prefix(const std::string& prefix,
-                  Callback<Result<std::map<std::string, env::Entry>>> done) override {
-    env_.etcd.get_prefix(prefix, std::move(done));
   }
   void compare_and_swap(const std::string& key, env::Revision expected, Bytes value,
                         Callback<Result<std::optional<env::Revision>>> done) override {

@@ -31,6 +31,13 @@ TEST_F(FolderOfANode, IsListedBeforeTheNodesFirstWriteToAnEtcdThatStartedLate) {
   EXPECT_LT(etcd.get("folders/west-0").revision, etcd.get("leader").revision);
 }
 
+TEST_F(FolderOfANode, IsListedAgainInAnEtcdThatWasEmptied) {
+  roll.enrol("own", true);
+  ASSERT_TRUE(write("leader"));
+  etcd.wipe();
+  EXPECT_TRUE(world.run_until([&] { return etcd.get("folders/west-0").value == "own\n"; }, 10s));
+}
+
 TEST_F(FolderOfANode, ThatNothingVouchesForJoinsNoOthersAndHoldsNoWrite) {
   etcd.put("folders/west-0", "own\n");
   roll.enrol("trial", false);

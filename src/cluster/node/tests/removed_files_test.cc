@@ -73,6 +73,31 @@ TEST_F(RemovedFiles, AreNotTakenForCurrentOnTheNoteOfAnEarlierRelease) {
   EXPECT_THAT(error_of(group.reload({.may_remove = true})), HasSubstr("only in its journal"));
 }
 
+TEST_F(RemovedFiles, AreNotTakenForCurrentAfterEtcdWasEmptied) {
+  group.machine("east-0").kill();
+  group.world.etcd("east").wipe();
+  EXPECT_FALSE(group.reload({.may_remove = true}));
+  run_for(30s);
+  EXPECT_THAT(error_of(group.reload({.may_remove = true})), HasSubstr("only in its journal"));
+  EXPECT_OK(group.reload({.may_remove = true, .leaves_stale_files = true}));
+}
+
+TEST_F(RemovedFiles, AreNotTakenForCurrentOnAnEarlierStopThatABackupShows) {
+  group.stop("east-0");
+  const auto stopped = group.world.etcd("east").snapshot();
+  std::swap(group.file, with_it);
+  group.start("east-0");
+  run_for(7s);
+  ASSERT_OK(write("east", "box", later));
+  group.machine("east-0").kill();
+  group.world.etcd("east").roll_back(stopped);
+  std::swap(group.file, with_it);
+  for (const Nanos wait : {0s, 30s}) {
+    run_for(wait);
+    EXPECT_THAT(error_of(group.reload({.may_remove = true})), HasSubstr("only in its journal"));
+  }
+}
+
 TEST_F(RemovedFiles, StayStaleOnTheOperatorsWord) {
   group.machine("east-0").kill();
   ASSERT_OK(group.reload({.may_remove = true, .leaves_stale_files = true}));

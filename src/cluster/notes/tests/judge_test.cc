@@ -94,17 +94,16 @@ TEST(Judge, OneAccuserOutweighsEveryoneElse) {
             lost("a mirror"));
 }
 
-TEST(Judge, ASealNeedsOneWhoHasRunAllAlong) {
+TEST(Judge, ASealMustBeEvidenceAndHaveNoAccuser) {
   using enum Verdict;
-  const Statements firsthand = {{"first", kHolds, true}, {"second", kSilent}};
   EXPECT_EQ(judge_seal({}, true, 0s), kServe);
   EXPECT_EQ(judge_seal(two(kHolds, kNothing), true, 0s), kServe);
   EXPECT_EQ(judge_seal(two(kHolds, kNothing), false, 1h), kWait);
   EXPECT_EQ(judge_seal(two(kHolds, kLacks), true, 1h), kLost);
   EXPECT_EQ(judge_seal(two(kHolds, kUnreachable), false, 1h), kWait);
   EXPECT_EQ(judge_seal(two(kUnreachable, kUnreachable), true, 0s), kServe);
-  EXPECT_EQ(judge_seal(firsthand, false, 299ms), kWait);
-  EXPECT_EQ(judge_seal(firsthand, false, 300ms), kServe);
+  EXPECT_EQ(judge_seal(two(kHolds, kSilent), true, 299ms), kWait);
+  EXPECT_EQ(judge_seal(two(kHolds, kSilent), true, 300ms), kServe);
 }
 
 }  // namespace

@@ -97,7 +97,7 @@ Status etcd_brings_back_an_old_seal(Site& site, int victim) {
   site.run_for(notes::kPatienceWithStandby + 1s);
   site.cut_off(victim);
   etcd.roll_back(sealed);
-  return site.expect_stall(victim, "backwards");
+  return site.expect_stall(victim, "etcd");
 }
 
 struct Scenario {
@@ -117,7 +117,7 @@ constexpr std::array kScenarios{
     Scenario{"ReadsWhatNoNeighbourHas", "mirror-before-showing", reads_what_no_neighbour_has},
     Scenario{"PowerCut", "fetch-before-serving", loses_mirrored_writes_to_a_power_cut},
     Scenario{"ItsNeighboursRestart", "save-fenced-tails", its_neighbours_restart_meanwhile},
-    Scenario{"EtcdGoesBack", "void-when-etcd-goes-back", etcd_brings_back_an_old_seal}};
+    Scenario{"EtcdGoesBack", "doubt-keys-from-before-a-break", etcd_brings_back_an_old_seal}};
 
 constexpr std::uint64_t kSeeds = 3;
 

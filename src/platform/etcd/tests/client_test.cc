@@ -104,6 +104,30 @@ TEST_F(EtcdClient, ReadsAMembersClock) {
   EXPECT_LE(time, now());
 }
 
+TEST_F(EtcdClient, NamesAMembersRunAnewOnlyAfterARestart) {
+  start(3);
+  auto run_of = [this](env::Etcd& client, std::size_t member) {
+    Result<Bytes> run = fail("not asked");
+    for (int tries = 0; !run && tries < 30; ++tries) {
+      run = await<Bytes>([&](auto done) { client.read_run(member, done); });
+    }
+    return run.value();
+  };
+  ASSERT_EQ(client_->count_members(), 3);
+  const Bytes first = run_of(*client_, 0);
+  const Bytes second = run_of(*client_, 1);
+  EXPECT_NE(first, second);
+  cluster_->kill(0);
+  cluster_->start(0);
+  EXPECT_NE(run_of(*client_, 0), first);
+  const auto other = connect(io_, cluster_->config(), "a", "a1").value();
+  EXPECT_EQ(run_of(*other, 1), second);
+
+  cluster_->kill(0);
+  cluster_->kill(2);
+  EXPECT_FALSE(await<Bytes>([&](auto done) { other->read_run(1, done); }));
+}
+
 TEST_F(EtcdClient, ALatestReadGoesThroughTheLogAndWritesNothing) {
   start(1);
   auto status = [&](const char* pointer) {

@@ -27,5 +27,13 @@ TEST(EtcdGateway, ARefusalIsOneLineOfText) {
   EXPECT_EQ(describe_refusal("Not Found\n"), "Not Found\\n");
 }
 
+TEST(Gateway, FindsTheStartTimeAmongTheMetrics) {
+  const std::string help = "# TYPE process_start_time_seconds gauge\n";
+  EXPECT_EQ(parse_start_time(help + "process_start_time_seconds 1.79954e+09\nx 1\n").value(),
+            "1.79954e+09");
+  EXPECT_FALSE(parse_start_time(help));
+  EXPECT_FALSE(parse_start_time(help + "process_start_time_seconds 0\n"));
+}
+
 }  // namespace
 }  // namespace tidemark::etcd

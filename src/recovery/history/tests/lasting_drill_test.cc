@@ -164,6 +164,30 @@ TEST(SilentDrill, IsKnownToACopyThatHasRestartedOrWasAway) {
   }
 }
 
+// etcd-knows-a-silent-nodes-drill
+TEST(SilentDrill, IsKnownOrFearedByACopyThatNeverMetIt) {
+  enum { kKeeps, kEmptied, kDown };
+  for (const int fate : {kKeeps, kEmptied, kDown}) {
+    Rig rig(1, simulator::Shape{.east_nodes = 1, .shards = 1});
+    ASSERT_OK(rig.start(simulator::kLight));
+    rig.machine("west-1").kill();
+    rig.run_for(5s);
+    ASSERT_OK(rig.start_drill());
+    rig.machine("west-0").pause();
+    if (fate == kEmptied) rig.world().etcd("west").wipe();
+    rig.hosts().start("west-1");
+    rig.run_for(20s);
+    rig.world().etcd("west").faults().down = fate == kDown;
+    const auto second = rig.start_drill();
+    ASSERT_FALSE(second) << fate;
+    EXPECT_THAT(second.error().message,
+                testing::HasSubstr(fate == kKeeps ? "drill stop --yes" : "add --yes"));
+    if (fate != kKeeps) continue;
+    ASSERT_OK(rig.stop_drill());
+    EXPECT_OK(rig.start_drill());
+  }
+}
+
 // The applier needs several jobs for what the journal takes in one, so it lags.
 void outrun_the_disk(Rig& rig) {
   rig.machine("west-0").timing().disk = 3s;
