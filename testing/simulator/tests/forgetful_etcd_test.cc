@@ -92,12 +92,14 @@ TEST_P(ForgetfulEtcd, ANodeThatIsGoneForGoodCanBeDoneWithout) {
   EXPECT_OK(cluster.read_back("west"));
 }
 
+std::string name_of(const testing::TestParamInfo<Loss>& one) {
+  if (one.param == Loss::kEmptied) return "Emptied";
+  return one.param == Loss::kPutBack ? "PutBack" : "PutBackFresh";
+}
+
 INSTANTIATE_TEST_SUITE_P(Etcd, ForgetfulEtcd,
                          testing::Values(Loss::kEmptied, Loss::kPutBack, Loss::kPutBackFresh),
-                         [](const auto& one) {
-                           return std::array{"Emptied", "PutBack", "PutBackFresh"}.at(
-                               std::to_underlying(one.param));
-                         });
+                         name_of);
 
 TEST(OrdinaryFailover, NeedsOneNodeThoughEtcdHasRestartedInTurnAndLostAMember) {
   Cluster cluster{1, kTwoShards};

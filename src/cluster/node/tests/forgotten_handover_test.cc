@@ -89,7 +89,7 @@ TEST(ForgottenHandover, LosesNoWriteThoughTheHeirIsConfirmed) {
   rig.network().partition("east", "west");
   for (const char* node : {"east-1", "east-2"}) rig.hosts().start(node);
   rig.run_for(10s);
-  ASSERT_OK(rig.confirm("east"));
+  ASSERT_OK(rig.confirm("east", /*trusts_etcd=*/true));
   rig.run_for(10s);
   rig.network().heal_all();
   rig.hosts().start("east-0");
@@ -114,6 +114,8 @@ TEST(ForgottenHandover, LosesNoWriteThoughAnHeirThatWaitedIsConfirmed) {
   rig.run_for(5s);
   rig.machine("east-0").power_cut();
   rig.machine("east-1").resume();
+  rig.run_for(1s);
+  ASSERT_OK(rig.confirm("east", /*trusts_etcd=*/true));
   rig.run_for(10s);
   ASSERT_EQ(rig.key().owner().node(), "east-1");
   rig.network().heal_all();

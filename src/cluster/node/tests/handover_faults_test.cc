@@ -166,7 +166,7 @@ TEST(HandoverFaults, AnHeirThatEtcdHasForgottenWaitsForTheOldOwnerOrTheOperator)
   std::string said;
   admin::Desk desk(rig.console("east").env(), rig.config(), simulator::await_in(rig.world()),
                    [&](const std::string& line) { said += line; });
-  ASSERT_OK(admin::confirm(desk, "east", true));
+  ASSERT_OK(admin::confirm(desk, "east", true, /*trusts_etcd=*/true));
   EXPECT_THAT(said, HasSubstr("etcd has forgotten no handover to east-0"));
   ASSERT_OK(rig.await_serving("east-1"));
   rig.hosts().start("east-0");

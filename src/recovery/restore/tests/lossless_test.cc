@@ -84,6 +84,7 @@ TEST(Lossless, APlanNamesTheWordThatWouldShipTheSavedWrites) {
   rig.hosts().wipe("east-1");
   rig.run_for(5s);
   for (const std::string& node : cluster.config().nodes_of("east")) cluster.machine(node).kill();
+  cluster.world().etcd("east").restart_all();
   cluster.network().heal_all();
   rig.hosts().start_the_dead();
   rig.run_for(5s);
