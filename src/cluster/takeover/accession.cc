@@ -56,7 +56,10 @@ bool Accession::is_done() const {
 }
 
 std::string Accession::problem() const {
-  if (is_stored_) return old_owners_word_ ? old_owners_word_->problem() : "";
+  if (old_owners_word_ && (is_stored_ || events_.has_operators_word())) {
+    return old_owners_word_->problem();
+  }
+  if (is_stored_) return "";
   if (link_problem_.empty() || env_.clock.steady() - began_at_ < 1s) return "";
   return fmt::format(
       "waits for the standby to store its new owner: {}. If you know that the standby has not been "
