@@ -59,10 +59,11 @@ void Provenance::ask() {
     findings_.objection = read.error().message;
     return end_timer_->set(0ns);
   }
-  const bool may_share_authority =
-      question_.doubt == Doubt::kStranger || question_.doubt == Doubt::kUnlisted;
-  if (shards_.empty() ||
-      (!may_share_authority && wire::check_warrant(env_.network, record_.epoch()))) {
+  // A trial may share the authority.
+  const bool may_be_a_trials = question_.doubt == Doubt::kStranger ||
+                               question_.doubt == Doubt::kOlder ||
+                               question_.doubt == Doubt::kUnlisted;
+  if (shards_.empty() || (!may_be_a_trials && wire::check_warrant(env_.network, record_.epoch()))) {
     return vouch();
   }
 
@@ -218,7 +219,9 @@ std::string Provenance::reason_to_wait() const {
   if (question_.doubt == Doubt::kUnlisted) return reason_to_hold_unlisted();
   if (!findings_.objection.empty()) return findings_.objection;
   if (is_stranger) return "nobody who answers knows it";
-  if (findings_.is_group_upgraded && !had_stamp) return "nobody who answers knows its shards";
+  if (wire::check_warrant(env_.network, record_.epoch())) return "";
+  if (findings_.is_group_upgraded && question_.doubt == Doubt::kNeverStamped)
+    return "nobody who answers knows its shards";
   // Those who would know it may only be slow.
   if (!had_stamp && record_.committed().number() != 0) {
     if (findings_.has_site_committed) return "nobody who answers knows its committed cut";

@@ -65,6 +65,7 @@ class Coordinator {
   void decide_soon();
   void decide();
   wire::SiteRecord wanted_record();
+  bool is_site_upgraded() const;
   void settle_refills(wire::SiteRecord& next) const;
   void settle_detaches(wire::SiteRecord& next) const;
   bool is_the_last(const wire::SiteRecord& record, wire::ShardId shard) const;

@@ -2,9 +2,7 @@
 #include <algorithm>
 
 #include "base/join.h"
-#include "base/rules.h"
 #include "config/quantity.h"
-#include "history/disputed.h"
 #include "history/drill_note.h"
 #include "history/history_service.h"
 #include "history/measuring.h"
@@ -100,6 +98,10 @@ Status HistoryService::obey(wire::CallerId id, const proto::Request& request, By
       if (waits) reply(id, {});
     }));
     if (waits) return {};
+  } else if (request.has_confirm_snapshot()) {
+    shelf_->confirm(request.confirm_snapshot(),
+                    [this, id](const Status& kept) { reply(id, kept); });
+    return {};
   } else if (request.has_delete_snapshots()) {
     shelf_->remove(request.delete_snapshots(), [this, id](const Status& gone) { reply(id, gone); });
     leveller_->forget(request.delete_snapshots());
@@ -147,7 +149,7 @@ Status HistoryService::use_view(wire::CallerId id, const proto::Request& request
     start_drill(id);
     return {};
   }
-  if (request.has_keep_snapshot()) return keep_snapshot(id, request.keep_snapshot());
+  if (request.has_keep_snapshot()) return keep_snapshot(id, request);
   const store::OnBad on_bad = on_bad_of(request);
   if (request.has_send()) return send_view(id, request.send(), on_bad);
   if (request.has_compare()) return compare_view(id, request.compare());
@@ -207,7 +209,9 @@ Status HistoryService::read_view(wire::CallerId id, const proto::Ranges& ranges,
 
 Status HistoryService::list_changes(wire::CallerId id, const Extent& within) {
   const Caller& caller = callers_.at(id);
-  const auto earlier = shelf_->hold_of(caller.pin.since());
+  const Window::Step* beside =
+      caller.pin.has_beside() ? window_->find(caller.pin.beside()) : nullptr;
+  const auto earlier = beside != nullptr ? beside->hold : shelf_->hold_of(caller.pin.since());
   TRY(earlier);
   if (!within.lies_within(store_.volume_size(within.volume).value_or(0))) {
     return fail("it has no such range");
@@ -245,7 +249,9 @@ void HistoryService::start_drill(wire::CallerId id) {
   reply(id, {});
 }
 
-Status HistoryService::keep_snapshot(wire::CallerId id, proto::NamedSnapshot about) {
+Status HistoryService::keep_snapshot(wire::CallerId id, const proto::Request& request) {
+  proto::NamedSnapshot about = request.keep_snapshot();
+  about.set_is_unconfirmed(request.confirms_later());
   const Caller& caller = callers_.at(id);
   const undo::Held hold = caller.snapshot->hold();
   if (hold->terms().kind == undo::Hold::Kind::kView) return fail("its view was not made to last");
@@ -253,6 +259,7 @@ Status HistoryService::keep_snapshot(wire::CallerId id, proto::NamedSnapshot abo
   const proto::Point listed = std::exchange(*about.mutable_point(), caller.snapshot->point());
   if (listed.unix_ms() != 0) about.mutable_point()->set_unix_ms(listed.unix_ms());
   *about.mutable_point()->mutable_removed() = listed.removed();
+  *about.mutable_point()->mutable_former_shards() = listed.former_shards();
   about.clear_volumes();
   const auto& configured = config_.shards.at(shard_).volumes;
   for (const proto::PastVolume& volume : volumes_of_view(caller)) {
@@ -272,6 +279,7 @@ Status HistoryService::keep_snapshot(wire::CallerId id, proto::NamedSnapshot abo
         if (!durable) return reply(id, durable);
         shelf_->keep(about, callers_.at(id).snapshot,
                      [this, id](const Status& kept) { reply(id, kept); });
+        limit_old_content();
         leveller_->look_soon();
       });
   return {};
@@ -309,13 +317,8 @@ Status HistoryService::send_view(wire::CallerId id, const proto::Send& order, st
   TRY(sizes_of(order.sizes()));
   if (!config_.nodes.contains(order.node())) return fail("it knows no node {}", order.node());
   if (!caller.sending) {
-    undo::PastVolumes volumes;
-    auto twin = shelf_->view_of(order.twin(), true, volumes).value_or(nullptr);
-    for (const auto& [volume, size] : order.sizes()) {
-      if (twin && !twin->hold()->has(VolumeId{volume})) twin = nullptr;
-    }
     caller.sending = std::make_unique<Sending>(
-        env_, shard_, caller.snapshot, twin, order, on_bad,
+        env_, shard_, caller.snapshot, order, on_bad,
         PartnerView::of_snapshot(env_, shard_, partner(), caller.pin.snapshot()));
   }
   caller.sending->ask(order, [this, id](Result<proto::Sent> sent) {
@@ -385,26 +388,6 @@ void HistoryService::scan(wire::CallerId id, const proto::Scan& order) {
   });
 }
 
-// What a copy can read has passed its checksum, so it may yet be the right version.
-void HistoryService::repair(wire::CallerId id, const Extent& extent, Bytes content) {
-  Disputed version{.offset = extent.offset, .holder = kBeforeRepair};
-  for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
-    if (volume_id(volume.name) == extent.volume) version.volume = volume.name;
-  }
-  auto work = [=, &disk = env_.disk, folder = folder_, recorder = past_->recorder(),
-               content = std::move(content)](undo::View& view,
-                                             store::Image& image) mutable -> Status {
-    if (auto held = view.read(image, extent);
-        held && *held != content && rule_holds("keep-what-a-repair-replaces")) {
-      version.content = std::move(*held);
-      TRY(set_aside(disk, folder, version));
-    }
-    return view.mend(image, extent, content, *recorder);
-  };
-  callers_.at(id).snapshot->run(undo::kTurnBytes, std::move(work),
-                                [this, id](const Status& mended) { reply(id, mended); });
-}
-
 Status HistoryService::pin(wire::CallerId id, const proto::Pin& pin, bool is_pledge) {
   Caller& caller = callers_.at(id);
   caller.head_at_pin = store_.head();
@@ -421,6 +404,9 @@ Status HistoryService::pin(wire::CallerId id, const proto::Pin& pin, bool is_ple
   if (awaits_apply_limit()) return fail("it is starting");
   if (pin.has_back_to()) return pin_past(id, pin.back_to());
   if (pin.since() != 0) return pin_since(id, pin.since());
+  if (pin.is_lasting() && awaits_comparison()) {
+    return fail("a volume that was trusted there has yet to be compared with the source's");
+  }
   if (pin.as_applied() && inbox_ != nullptr) {
     if (inbox_->commitment().takes_cuts) return fail("it is a standby");
     if (!ship::is_exact(inbox_->durable()) && !pin.takes_a_mix()) {
@@ -461,7 +447,8 @@ Status HistoryService::pin_since(wire::CallerId id, std::uint64_t snapshot) {
 Status HistoryService::pin_past(wire::CallerId id, const wire::CutName& cut) {
   Caller& caller = callers_.at(id);
   if (inbox_ == nullptr && epoch_ != 0) return fail("it is changing its role");
-  const auto* whole = image_ && !caller.pin.is_lasting() ? inbox_->commitment().whole() : nullptr;
+  const bool needs_the_log = caller.pin.is_lasting() || caller.pin.has_beside();
+  const auto* whole = image_ && !needs_the_log ? inbox_->commitment().whole() : nullptr;
   if (whole != nullptr && wire::cut_of(whole->cut().name()) == wire::cut_of(cut)) {
     // A view of the present takes over where that cut's layer ends.
     const auto snapshot = take_snapshot(point_of(*whole), Lsn{image_->lsn()});
@@ -582,7 +569,10 @@ void HistoryService::describe_partings(proto::State& state) const {
     const ship::KeptCuts kept = inbox_->find_all({parting});
     for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
       if (!wire::lists(parting, volume_id(volume.name))) continue;
-      (*state.mutable_parted_at())[volume.name] = kept.empty() ? 0 : parting.cut().number();
+      const bool is_later = wire::is_later(parting, volume_id(volume.name));
+      (*state.mutable_parted_at())[volume.name] =
+          kept.empty() && !is_later ? 0 : parting.cut().number();
+      if (is_later) (*state.mutable_parted()->mutable_whole_sizes())[volume.name] = 0;
       if (kept.empty()) continue;
       const Lsn then{kept[0].held().source_position().lsn()};
       describe_volumes(then, *state.mutable_parted(), volume.name);

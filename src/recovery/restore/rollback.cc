@@ -6,9 +6,10 @@
 
 #include "base/join.h"
 #include "base/rules.h"
-#include "mirror/shard_key.h"
+#include "restore/rollback_disputes.h"
 #include "restore/rollback_room.h"
 #include "restore/rollback_snapshots.h"
+#include "restore/rollback_waits.h"
 #include "restore/split_rollback.h"
 
 namespace tidemark::restore {
@@ -16,8 +17,6 @@ namespace {
 
 using history::SnapshotStatus;
 
-constexpr Nanos kPollInterval = 50ms;
-constexpr Nanos kAnswerPatience = 2s;
 constexpr Nanos kPatience = 30s;  // Without progress.
 
 std::vector<config::Volume> volumes_in_target(const RollbackPart& part) {
@@ -32,7 +31,7 @@ class Rollback {
       : desk_(desk),
         plan_(plan),
         age_(order.age),
-        standby_(plan.awaits_rejoin ? order.site : desk.config().other_site(order.site)),
+        standby_(standby_of(desk.config(), plan)),
         needs_standby_(plan.withheld != order.databases) {
     for (const RollbackPart& part : plan.parts) parts_.emplace_back(desk, part, meter);
   }
@@ -40,6 +39,8 @@ class Rollback {
   // Changes no volume.
   Status prepare(const RollbackEvents& events) {
     for (Part& part : parts_) TRY(part.room.reserve(part.plan));
+    std::set<std::string> compared;
+    TRY(check_copies_agree(compared));
     TRY(events.confirm(plan_));
     std::set<std::string> nodes;
     for (Part& part : parts_) {
@@ -47,7 +48,8 @@ class Rollback {
       if (!part.pull.lines().empty()) TRY(history::check_all(pin(part.pull.lines(), plan_.target)));
       if (plan_.target.nodes_of.contains(part.plan.shard)) TRY(pledge(part, plan_.target));
     }
-    TRY(await_commit());  // No engine should stand still for a backlog.
+    TRY(await_commit());                // No engine should stand still for a backlog.
+    TRY(check_copies_agree(compared));  // The question may have been open for long.
     if (needs_standby_) TRY(desk_.try_etcd_from(nodes));  // Or else nothing is stopped.
     TRY(events.stop_engines(nodes));
     TRY(order_all([&](const Part& part, proto::Request& request) {
@@ -84,7 +86,7 @@ class Rollback {
     }));
     // A stand-in would ship the writes, but not the news that they are a rollback's.
     if (rule_holds("no-cut-has-half-a-rollback")) TRY(await_commit(/*is_whole=*/false));
-    for (const Part& part : parts_) TRY(await_bar_to_handover(part.plan.shard));
+    for (const Part& part : parts_) TRY(await_bar_to_handover(desk_, plan_, part.plan.shard));
     TRY(for_each([](Part& part, const auto& done) { part.pull.run(done); }));
     return order_all([](const Part& part, proto::Request& request) {
       auto& sizes = *request.mutable_finish()->mutable_sizes();
@@ -95,7 +97,8 @@ class Rollback {
   // Until the standby's image has all that each source had at its last reply.
   Status await_commit(std::optional<bool> is_whole = {}) {
     if (!needs_standby_) return {};
-    for (const Part& part : parts_) TRY(await_commit_of(part, is_whole));
+    for (const Part& part : parts_)
+      TRY(await_commit_of(desk_, plan_, part.plan, part.journal_end, is_whole));
     return {};
   }
 
@@ -113,6 +116,15 @@ class Rollback {
     RollbackRoom room;
     std::uint64_t journal_end = plan.journal_end;
   };
+
+  // Leaves out the volumes that are in `compared`, and adds those that it compares.
+  Status check_copies_agree(std::set<std::string>& compared) {
+    std::set<std::string> volumes = uncompared_volumes(desk_, plan_);
+    std::erase_if(volumes, [&](const std::string& name) { return !compared.insert(name).second; });
+    if (volumes.empty() || !rule_holds("roll-back-no-disputed-volume")) return {};
+    TRY(await_commit());
+    return check_undisputed(desk_, volumes);
+  }
 
   ship::Rollback snapshots_for(const std::string& database) const {
     ship::Rollback rollback;
@@ -142,7 +154,6 @@ class Rollback {
       fill(part, request);
       part.source.ask(request, {}, [&part, done](const Result<proto::Reply>& reply) {
         if (reply) part.journal_end = std::max(part.journal_end, reply->journal_end());
-        if (reply && reply->has_bad_blocks()) part.pull.set_twin(0);
         done(reply);
       });
     });
@@ -201,66 +212,8 @@ class Rollback {
         return fail("{} lacks the last writes of {}, so it would be no way back", name,
                     part.plan.shard);
       }
-      if (std::ranges::distance(volumes) == std::ssize(part.plan.volumes) && !plan_.awaits_rejoin) {
-        part.pull.set_twin(undo->about.id());
-      }
     }
     return {};
-  }
-
-  Status await_commit_of(const Part& part, std::optional<bool> is_whole) {
-    const config::Config& config = desk_.config();
-    std::deque<history::Line> copies;
-    history::Lines lines;
-    for (const std::string& node : config.copies_of(config.shards.at(part.plan.shard), standby_)) {
-      lines.push_back(&copies.emplace_back(desk_.env(), part.plan.shard, node));
-    }
-    auto has_it = [&](const history::proto::State& state) {
-      auto is_as_wanted = [&](const config::Volume& volume) {
-        return !is_whole || plan_.withheld.contains(volume.database) ||
-               state.whole_sizes().contains(volume.name) == *is_whole;
-      };
-      return state.image_source().lsn() >= part.journal_end &&
-             std::ranges::all_of(part.plan.volumes, is_as_wanted);
-    };
-    std::uint64_t reached = 0;
-    for (Nanos deadline = desk_.now() + kPatience; desk_.now() < deadline;
-         desk_.sleep(kPollInterval)) {
-      std::vector<history::proto::State> states;
-      const history::Answers answers = ask(lines, {}, kAnswerPatience);
-      for (const auto& answer :
-           plan_.awaits_rejoin ? inspect::of_second_copies(answers) : answers) {
-        if (!answer) continue;
-        const history::proto::State& state = answer->reply.state();
-        if (!state.is_in_step() || state.epoch() != plan_.epoch) continue;
-        const std::uint64_t lsn = std::min(state.image_source().lsn(), part.journal_end);
-        if (lsn > reached) std::tie(reached, deadline) = std::pair(lsn, desk_.now() + kPatience);
-        states.push_back(state);
-      }
-      if (!states.empty() && std::ranges::all_of(states, has_it)) return {};
-    }
-    return fail("site {} does not commit the last writes of {}: see `tidemark status`", standby_,
-                part.plan.shard);
-  }
-
-  // A local copy that has missed the hold could get the writes from a mirror, and serve them.
-  Status await_bar_to_handover(const std::string& shard) {
-    if (desk_.config().source_copies < 2 || !rule_holds("hand-over-no-half-rollback")) return {};
-    for (const Nanos deadline = desk_.now() + kPatience; desk_.now() < deadline;
-         desk_.sleep(kPollInterval)) {
-      const auto key =
-          mirror::parse_key(shard, desk_.await<Result<env::Entry>>([&](const auto& done) {
-            desk_.env().etcd.get(mirror::key_of(shard), done);
-          }));
-      if (!key) continue;
-      // Nobody acts on a key of an earlier epoch, and an owner with no mirrors never replaces it.
-      const mirror::ShardKey& shard_key = key->shard_key;
-      if (shard_key.epoch() < plan_.epoch || !shard_key.has_heir_terms() ||
-          !shard_key.heir_terms().bar().empty()) {
-        return {};
-      }
-    }
-    return fail("the source's etcd has not recorded that {} must stay where it is", shard);
   }
 
   admin::Desk& desk_;
