@@ -184,7 +184,7 @@ void TakeoverLeader::check_config(const std::string& shard, Case& absent) {
     absent.config_problem = suits ? "" : suits.error().message;
     if (!suits || seal != absent.key.entry.revision) return;
     absent.config_suits = seal;
-    if (absent.absent_since && !absent.stale_value) act(shard, absent);
+    if (absent.absent_since) act(shard, absent);
   };
   group::check_needed_config(env_.etcd, shard, group_.config, lifetime_.guard(on_checked));
 }
