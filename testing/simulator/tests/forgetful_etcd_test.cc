@@ -71,6 +71,19 @@ TEST_P(ForgetfulEtcd, ItWaitsEvenBeforeALeaderHasRefilledEtcd) {
   expect_to_need_west_0();
 }
 
+TEST_P(ForgetfulEtcd, ANodeThatOnlySleptWaitsToo) {
+  cluster.machine("west-1").pause();
+  cluster.run_for(6s);  // Its channels close, so no news waits in them.
+  take_a_fresh_backup();
+  ASSERT_OK(cluster.promote("west"));
+  cluster.machine("west-0").kill();
+  cluster.run_for(100ms);
+  etcd().roll_back(backup);
+  cluster.machine("west-1").resume();
+  cluster.run_for(10s);
+  expect_to_need_west_0();
+}
+
 TEST_P(ForgetfulEtcd, OneNodeIsEnoughAgainOnceEveryNodeHasBeenHeard) {
   take_a_fresh_backup();
   etcd().roll_back(backup);
