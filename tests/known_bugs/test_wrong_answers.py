@@ -6,7 +6,7 @@ import nbd
 
 from expected import promise, shows
 from harness import Lab, wait_until
-from steps import BLOCK, MAIL, comes_true, remove_table, small_lab, without_database
+from steps import MAIL, comes_true, remove_table, small_lab, without_database
 from disks.test_mark_keys import public_cell
 
 
