@@ -26,11 +26,11 @@ A volume that joins an old shard was safe: a copy refuses a layout that its conf
 
 **Cost.** While that host is away, the new volume is refused, as is the rest of its database.
 
-## A stand-in or an heir that missed it
+## A stand-in that missed it
 
-A stand-in greeted by its leader's config, and an heir by its own. The owner had to take the config and a write, and die, before they had it.
+A stand-in greeted by its leader's config. The owner had to take the config and a write, and die, before the leader had it.
 
-**Fix.** The new shard first writes its config's version to `needed-config/SHARD` for each of its kin. The leader reads that after the seal, and an heir as it takes over.
-Both wait while their own is earlier. [The options](../decisions/config-of-a-cut.md).
+**Fix.** The new shard first writes its config's version to `needed-config/SHARD` for each of its kin. The leader reads that after the seal, and does not stand in
+while its own is earlier. A like wait for an heir was built, and proved needless: a local copy that lacks the config refuses the stand-in's hello, so it is handed nothing. [The options](../decisions/config-of-a-cut.md).
 
 **Tests.** `NewKin.*` and `LaterConfig.*`.

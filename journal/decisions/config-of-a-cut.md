@@ -16,7 +16,7 @@ Only the chosen options were built.
 | | The owner goes alone until the standby has its new hello | Its loss in an outage of the link would stall the whole image. |
 | | The new shard waits for the standby, or for every node that could lead | With the link down and any host away, its database would be refused. |
 | | The leader reads `config` after the seal | Any config that it cannot take would bar every stand-in. |
-| | **The new shard writes `needed-config/SHARD` for its kin** | Chosen. Only such a reload writes. A stand-in and an heir begin one read of etcd later. |
+| | **The new shard writes `needed-config/SHARD` for its kin** | Chosen. Only such a reload writes. A stand-in begins one read of etcd later. |
 
 **What is left,** by reading. A hello names shards, so the standby is not held to a config that adds a volume to an *existing* shard which its commits leave out.
 If the source is lost before the standby has that config, the rest of that database passes for whole.

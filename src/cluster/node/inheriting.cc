@@ -45,7 +45,6 @@ proto::ShardState Inheriting::state_as_owner() const {
   *next.mutable_record() = copy_.record;
   next.set_served_epoch(copy_.epoch());
   next.set_epoch_begin(seal);
-  next.set_may_lack_its_kin(true);
   if (const auto place = promoted_place_of(copy_)) *next.mutable_promoted() = *place;
   *next.mutable_refilled() = state().refilled();
   *next.mutable_layout() = copy_.layout();

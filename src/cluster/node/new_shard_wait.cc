@@ -15,7 +15,7 @@ constexpr Nanos kAskInterval = 100ms;
 
 NewShardWait::NewShardWait(Copy& copy)
     : copy_(copy), timer_(copy.env.loop.timer([this] { ask(); })) {
-  if (copy.disk.state().awaits_its_kin() || copy.disk.state().may_lack_its_kin()) timer_->set(0ns);
+  if (copy.disk.state().awaits_its_kin()) timer_->set(0ns);
 }
 
 void NewShardWait::cancel() {
@@ -44,27 +44,12 @@ std::vector<std::string> NewShardWait::awaited() const {
 }
 
 void NewShardWait::ask() {
-  if (copy_.disk.state().may_lack_its_kin()) return check_own_config();
   for (const std::string& shard : awaited()) {
     if (!demanded_.contains(shard)) return demand_config(shard);
   }
   ask_owners();
 }
 
-void NewShardWait::check_own_config() {
-  auto on_checked = [this](const Status& suits) {
-    if (!suits) {
-      own_problem_ = suits.error().message;
-      return timer_->set(kAskInterval);
-    }
-    copy_.disk.state().clear_may_lack_its_kin();
-    copy_.disk.save_state([] {});
-  };
-  group::check_needed_config(copy_.env.etcd, copy_.shard.name, own_config(),
-                             lifetime_.guard(on_checked));
-}
-
-// It comes before the owner is asked, so an heir either reads it or is asked itself.
 void NewShardWait::demand_config(const std::string& shard) {
   auto on_raised = [this, shard](const Status& raised) {
     if (raised) demanded_.insert(shard);
@@ -94,7 +79,6 @@ void NewShardWait::ask_owners() {
 }
 
 std::string NewShardWait::why_refused(const std::string& volume) const {
-  if (copy_.disk.state().may_lack_its_kin()) return "is being handed over: " + own_problem_;
   const config::Volume* own = configured_as(copy_.shard, volume);
   for (const std::string& shard : awaited()) {
     const auto& theirs = copy_.config.shards.at(shard).volumes;

@@ -2,9 +2,8 @@
 // Only their hellos keep the standby from committing those databases without it.
 //
 // Invariant: it gives no client a volume until every owner of the rest of that database runs on a
-// config that has this shard, and etcd demands that config of whoever takes an owner's place. So no
-// write that depends on one of its own ships under an old hello. An heir waits here for that
-// config.
+// config that has this shard, and etcd demands that config of any stand-in. So no write that
+// depends on one of its own ships under an old hello.
 #pragma once
 
 #include "group/lines.h"
@@ -26,13 +25,11 @@ class NewShardWait {
   void ask();
   void ask_owners();
   void demand_config(const std::string& shard);
-  void check_own_config();
   const group::proto::Version& own_config() const;
 
   Copy& copy_;
   std::set<std::string> informed_;  // Nodes.
   std::set<std::string> demanded_;  // Shards whose key in etcd has this config.
-  std::string own_problem_ = "etcd has yet to say which config it needs";  // Of an heir.
   std::optional<group::Lines> lines_;
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;

@@ -2,7 +2,6 @@
 #include "node/host.h"
 #include "simulator/tests/scenario.h"
 #include "wire/images.h"
-#include "wire/owners.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -59,6 +58,36 @@ TEST(LaterConfig, AStandInShipsNothingBeforeTheStandbyKnowsOfANewShard) {
   }
   cluster.network().heal_all();
   EXPECT_TRUE(cluster.world().run_until(has_the_write, 20s));
+}
+
+// As a local copy, it refuses the stand-in's hello.
+TEST(LaterConfig, AnHeirServesNothingBeforeItKnowsOfANewShard) {
+  config::Config file = config_of({.shards = 1, .source_copies = 2});
+  file.failover.move_after = 2s;
+  Cluster cluster(1, file);
+  Hosts& hosts = cluster.hosts();
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(5s);
+  fake::Etcd& etcd = cluster.world().etcd("east");
+  etcd.faults().unreachable_from = {"east-0", "east-1"};
+  ASSERT_TRUE(cluster.world().run_until(
+      [&] { return hosts.node("east-2")->status({}).leader() == "east-2"; }));
+  etcd.faults() = {};
+  cluster.run_for(5s);
+  config::Shard& added = file.shards["new"] = file.shards.at("s0");
+  added.name = "new";
+  added.home["east"] = "east-2";
+  added.volumes.resize(1);
+  added.volumes[0].name = "s0.log2";
+  cluster.edit(file);
+  for (const char* node : {"west-0", "west-1", "east-0", "east-2"}) ASSERT_OK(hosts.hand(node));
+  ASSERT_TRUE(cluster.world().run_until([&] { return hosts.host("east-2")->open("s0.log2"); }));
+  cluster.run_for(2s);
+  cluster.machine("east-0").power_cut();
+  const auto serves = [&] { return hosts.host("east-1")->open("s0.data").has_value(); };
+  EXPECT_FALSE(cluster.world().run_until(serves, 10s));
+  EXPECT_THAT(hosts.node("east-2")->status({}).DebugString(),
+              testing::HasSubstr("config lacks shard new"));
 }
 
 // Database "a" spans s1 and s2, and has parted. The host of s3 was left behind before that.
