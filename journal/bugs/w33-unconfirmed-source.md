@@ -56,3 +56,32 @@ neither stopped nor lacked etcd since it saw that one run. A site that has nothi
 **Cost.** If one of two standby nodes is dead, the other restarts, and then the whole source does, it takes `confirm`.
 
 **Tests.** `Confirmation.AnEtcdAndANodeThatBothMissed…` and `NoOneDeadStandbyNode…`.
+
+## N153: an emptied disk and an emptied etcd
+
+**Found by** seed 3279 `--with rollback` on 7dbe6635. The rollback plays no part.
+
+**How it showed.** West was promoted while west-1 was down. Then west-0 came back with an empty disk, and west's etcd was emptied. East restarted,
+west-0 confirmed it, and it served. In a site of three, the same two losses confirmed it while both nodes that knew of the promotion were only down.
+
+**Cause.** "A site that has nothing to promote speaks through any node" could not tell a new site from one that had forgotten.
+
+**Fix.** A node that began on an empty disk is no witness until it has heard from the source (`node::NewDisk`), unless its etcd has a commit
+and has never been refilled. The source takes such a word only if no shard has ever left a note in its own etcd, which is so at the group's first start.
+After a refill, no node speaks for another until commits have gone on for 2 s.
+
+| Option | Why not |
+|---|---|
+| Call a disk new while it has applied nothing | Tried. West-1 came back and lent west-0 its old image within 6 s, which then passed for a witness. Hence the file `new-disk`. |
+| Trust etcd again once the refill has ended | It ends when every node has been heard, and the empty one counts. |
+| Trust it after one more commit | The copies can commit what they hold, with the source long dead. |
+| Never take an empty disk's word | A group with one standby node would need `confirm` whenever that disk is replaced while the source is down. |
+| A file that says that the disk has heard the source | No disk of an earlier release has it. |
+
+**Cost.** `confirm` is needed if the source restarts as a whole before it has reached a new standby disk, where etcd is empty or refilled too, and no shard has only older disks.
+Before the first commit, etcd counts as empty.
+
+**What is left.** An *old* disk beside an emptied etcd looks like one that was only down. So does an empty one beside an etcd that missed a promotion without etcd, and never stopped.
+If the source's own etcd is emptied as well, it takes the group for new.
+
+**Tests.** `Confirmation.AnEmptiedDiskAndAnEmptiedEtcdDoNotUndoAPromotion`, `NorDoTheySpeakForNodesThatKnowOfOne` and `AStandbyThatHasLostItsDiskOrItsEtcd…`.

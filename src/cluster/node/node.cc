@@ -90,6 +90,12 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
                                  [this] { check_leading(); },
                                  std::bind_front(&EpochGate::judge, &gate_)});
     etcd_watch_.emplace(env, config, name, *membership_);
+    new_disk_.emplace(env, self_.data_dir, began_empty_, [this] {
+      // Before the first commit, no partner has anything to lend.
+      return etcd_watch_->do_commits_go_on() ||
+             (record().committed().number() == 0 &&
+              std::ranges::any_of(std::views::values(shards_), &Shard::applied_bytes));
+    });
     detaches_.emplace(env, config, self_, *membership_);
     promotion_hold_.emplace(env, config, name, *membership_);
     promotion_hold_->begin(voter_->accepted_before_start(), 0ns);
@@ -161,6 +167,8 @@ void Node::give_word(bool is_for_this_site, Callback<mirror::proto::Testimony> d
     word.set_has_word(source_ && source_->confirmation().has_lasting_word());
     word.set_is_unsure(!stored || !membership_->is_informed() || membership_->holds_commits());
     word.set_needs_other_copies(stored && !etcd_watch_->speaks_for_its_site(stored->record));
+    word.set_is_incomplete(new_disk_->is_new() &&
+                           !(stored && etcd_watch_->has_the_past(stored->record)));
     done(std::move(word));
   };
   if (is_for_this_site) return answer(fail("etcd was not asked"));

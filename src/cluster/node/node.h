@@ -15,6 +15,7 @@
 #include "node/etcd_watch.h"
 #include "node/forgotten_detaches.h"
 #include "node/lost_time.h"
+#include "node/new_disk.h"
 #include "node/promotion_hold.h"
 #include "node/room_to_keep.h"
 #include "node/shard.h"
@@ -114,6 +115,7 @@ class Node : public nbd::Catalog {
   std::optional<PromotionHold> promotion_hold_;    // With replication.
   std::optional<ForgottenDetaches> detaches_;      // With replication.
   std::optional<EtcdWatch> etcd_watch_;            // With replication.
+  std::optional<NewDisk> new_disk_;                // With replication.
   std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.
   env::LooseWorkers loose_{env_.loop};
   std::optional<source::SourceSite> source_;  // Of that epoch.

@@ -121,7 +121,8 @@ void Notebook::give_word(wire::CallerId caller) {
 
 // A read vouches only to those who asked before it began. That it failed goes for all.
 void Notebook::give_word_to_the_other_site() {
-  auto on_word = [this, in_time = std::ssize(owed_words_)](const mirror::proto::Testimony& word) {
+  auto on_word = [this, in_time = std::ssize(owed_words_)](mirror::proto::Testimony word) {
+    if (!notes_.beginnings().empty()) word.clear_is_incomplete();  // This disk has met the source.
     const auto end = word.is_unsure() ? owed_words_.end() : owed_words_.begin() + in_time;
     for (const wire::CallerId caller : std::span(owed_words_.begin(), end)) {
       if (callers_.has(caller)) callers_.send(caller, wire::pack(word));

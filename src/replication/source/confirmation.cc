@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "group/config_keeper.h"
+#include "notes/etcd_note.h"
 #include "notes/notebook.h"
 #include "wire/pack.h"
 
@@ -118,13 +119,34 @@ void Confirmation::on_answer(const std::string& node, const env::Message& messag
   } else if (config_.nodes.at(node).site == site_) {
     if (is_ours && answer->has_word()) return take_word(node, Nanos::max());
   } else if (is_ours || theirs.number() < epoch_) {
-    const bool is_a_word = adds_up_to_a_word(node, *answer);
-    if (!is_a_word && !answer->is_unsure()) ask_the_copies_of_a_shard();
-    has_other_sites_word_ |= is_a_word;
-    // With the wait turned off, its shards may be serving already.
-    const bool lasts = is_waived_ || !rule_holds("an-unused-word-lapses");
-    if (is_a_word) take_word(node, lasts ? Nanos::max() : env_.clock.boot() + kOtherSitesWordLasts);
+    const bool may_be_new = answer->is_incomplete() && !has_group_begun_;
+    return may_be_new ? weigh_unless_new(node, *answer) : weigh(node, *answer);
   }
+  ask_again(node);
+}
+
+// No shard leaves a note in etcd before a disk of the other site has saved that it has begun.
+void Confirmation::weigh_unless_new(const std::string& node, mirror::proto::Testimony answer) {
+  using Notes = Result<std::map<std::string, env::Entry>>;
+  auto on_notes = [this, node, answer = std::move(answer)](const Notes& notes) mutable {
+    has_group_begun_ |= notes && !notes->empty();
+    if (notes && !has_group_begun_) answer.clear_is_incomplete();
+    if (lines_.contains(node) && config_.nodes.contains(node)) weigh(node, answer);
+  };
+  env_.etcd.get_prefix(notes::note_key_of(""), lifetime_.guard(std::move(on_notes)));
+}
+
+void Confirmation::weigh(const std::string& node, const mirror::proto::Testimony& answer) {
+  const bool is_a_word = adds_up_to_a_word(node, answer);
+  if (!is_a_word && !answer.is_unsure()) ask_the_copies_of_a_shard();
+  has_other_sites_word_ |= is_a_word;
+  // With the wait turned off, its shards may be serving already.
+  const bool lasts = is_waived_ || !rule_holds("an-unused-word-lapses");
+  if (is_a_word) take_word(node, lasts ? Nanos::max() : env_.clock.boot() + kOtherSitesWordLasts);
+  ask_again(node);
+}
+
+void Confirmation::ask_again(const std::string& node) {
   const auto shifts = static_cast<std::int64_t>(shifts_of(config_.nodes_of(site_).size()));
   lines_.at(node).ask_again->set(has_word() ? kRound : std::min(kRound, kAskAgainAfter * shifts));
 }
@@ -132,16 +154,20 @@ void Confirmation::on_answer(const std::string& node, const env::Message& messag
 bool Confirmation::adds_up_to_a_word(const std::string& node,
                                      const mirror::proto::Testimony& answer) {
   const bool is_sure = !answer.is_unsure() || !rule_holds("one-node-needs-its-etcd-to-confirm");
-  heard_[node] = is_sure;
-  if (is_sure && !(answer.needs_other_copies() && rule_holds("a-word-takes-a-whole-shard")))
-    return true;
+  const bool is_witness = !answer.is_incomplete() || !rule_holds("an-empty-disk-gives-no-word");
+  const bool needs_others = answer.needs_other_copies() && rule_holds("a-word-takes-a-whole-shard");
+  heard_[node] = {is_sure, is_witness};
+  if (is_sure && is_witness && !needs_others) return true;
   const std::string& other = config_.other_site(site_);
   auto was_heard = [this](const std::string& one) { return heard_.contains(one); };
-  auto was_sure = [&](const std::string& one) { return was_heard(one) && heard_.at(one); };
-  return std::ranges::all_of(config_.nodes_of(other), was_heard) ||
-         std::ranges::any_of(config_.shards, [&](const auto& shard) {
-           return std::ranges::all_of(config_.copies_of(shard.second, other), was_sure);
-         });
+  const bool has_heard_all = std::ranges::all_of(config_.nodes_of(other), was_heard);
+  auto counts = [&](const std::string& one) {
+    return was_heard(one) && heard_.at(one).is_witness &&
+           (has_heard_all || heard_.at(one).has_etcd);
+  };
+  return std::ranges::any_of(config_.shards, [&](const auto& shard) {
+    return std::ranges::all_of(config_.copies_of(shard.second, other), counts);
+  });
 }
 
 // The few that a round asks need not share one.

@@ -9,6 +9,10 @@
 //   every node of the other site  | none knows a later epoch
 //   the operator                  | they promote this site, or run `tidemark confirm`
 //
+// A node whose disk and etcd may both have lost a promotion (node/new_disk.h) calls its answer
+// incomplete. Unless the group is new, it is then no witness, and a word takes a shard whose copies
+// all are.
+//
 // The word is never stored: no absence is too short for a promotion. Nor does a site that serves
 // nothing look alive, so the word soon lapses unless a shard serves on it.
 //
@@ -49,11 +53,18 @@ class Confirmation {
     std::unique_ptr<env::Dialer> dialer;
     std::unique_ptr<env::Timer> ask_again;
   };
+  struct Heard {
+    bool has_etcd = false;
+    bool is_witness = false;
+  };
 
   void ask_others();
   std::vector<std::string> to_ask_in(const std::string& site) const;
   void dial(const std::string& node);
   void on_answer(const std::string& node, const env::Message& message);
+  void weigh_unless_new(const std::string& node, mirror::proto::Testimony answer);
+  void weigh(const std::string& node, const mirror::proto::Testimony& answer);
+  void ask_again(const std::string& node);
   bool adds_up_to_a_word(const std::string& node, const mirror::proto::Testimony& answer);
   void ask_the_copies_of_a_shard();
   void take_word(const std::string& from, Nanos until);
@@ -69,7 +80,8 @@ class Confirmation {
   Nanos word_until_ = Nanos::min();
   // Until then it goes on asking there, so that a deposed site hears of that at the first chance.
   bool has_other_sites_word_ = false;
-  std::map<std::string, bool> heard_;  // Nodes of the other site, and whether each had its etcd.
+  bool has_group_begun_ = epoch_ > 1;   // A shard may have served.
+  std::map<std::string, Heard> heard_;  // Nodes of the other site.
   std::size_t round_ = 0;
   std::map<std::string, Line> lines_;
   std::unique_ptr<env::Timer> timer_;

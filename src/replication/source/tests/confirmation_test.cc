@@ -173,6 +173,58 @@ TEST(Confirmation, AnEtcdAndANodeThatBothMissedThePromotionGiveNoWord) {
   }
 }
 
+// an-empty-disk-gives-no-word
+TEST(Confirmation, AnEmptiedDiskAndAnEmptiedEtcdDoNotUndoAPromotion) {
+  Group group(1, Shape{.east_nodes = 1, .west_nodes = 2});
+  ASSERT_OK(group.start_and_rest());
+  cut_power(group, "east");
+  group.machine("west-1").power_cut();
+  group.run_for(5s);
+  ASSERT_OK(group.promote("west"));
+  group.hosts().wipe("west-0");
+  group.world().etcd("west").wipe();
+  group.hosts().start("west-0");
+  group.start_site("east");
+  EXPECT_FALSE(group.ever_serves("east"));
+  group.hosts().start("west-1");  // It missed the promotion, and refills etcd.
+  EXPECT_FALSE(group.ever_serves("east"));
+  group.start_site("west");
+  EXPECT_FALSE(group.ever_serves("east"));
+  EXPECT_THAT(group.causes("east"), HasSubstr("run `tidemark confirm --site east`"));
+}
+
+TEST(Confirmation, NorDoTheySpeakForNodesThatKnowOfOne) {
+  Group group(1, Shape{.east_nodes = 1, .west_nodes = 3});
+  ASSERT_OK(group.start_and_rest());
+  cut_power(group, "east");
+  ASSERT_OK(group.promote("west"));
+  cut_power(group, "west");
+  group.hosts().wipe("west-0");
+  group.world().etcd("west").wipe();
+  group.hosts().start("west-0");
+  group.start_site("east");
+  EXPECT_FALSE(group.ever_serves("east"));
+}
+
+TEST(Confirmation, AStandbyThatHasLostItsDiskOrItsEtcdGivesItsWordButNotOneThatHasLostBoth) {
+  Group group(1, kOnePair);
+  ASSERT_OK(group.start_and_rest());
+  auto serves_after_losing = [&](bool disk, bool etcd) {
+    EXPECT_OK(group.catch_up());
+    group.run_for(5s);
+    cut_power(group, "east");
+    if (disk) group.hosts().wipe("west-0");
+    if (etcd) group.world().etcd("west").wipe();
+    group.hosts().start_the_dead();
+    return group.ever_serves("east");
+  };
+  EXPECT_TRUE(serves_after_losing(true, false));
+  EXPECT_TRUE(serves_after_losing(false, true));
+  EXPECT_FALSE(serves_after_losing(true, true));
+  ASSERT_OK(group.confirm("east"));
+  EXPECT_TRUE(serves_after_losing(false, false));
+}
+
 TEST(Confirmation, NoOneDeadStandbyNodeKeepsTheSourceWaiting) {
   for (const int nodes : {2, 3, 12}) {
     for (const char* dead : {"west-0", "west-1"}) {
