@@ -23,6 +23,10 @@ std::optional<store::pb::Superblock> read_superblock(const fake::Disk& disk,
 std::optional<Image> read_held_cut(const fake::Disk& disk, const std::string& folder,
                                    const Part& part, const wire::CutName& cut);
 
+// Its volumes and its staging, without the records that wait in its journal.
+std::optional<Image> read_applied(const fake::Disk& disk, const std::string& folder,
+                                  const Part& part);
+
 struct Received {
   ship::proto::Progress progress;
   Image image;  // Empty unless the copy is exact, and claims to have the part whole.

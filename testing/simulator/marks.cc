@@ -35,6 +35,16 @@ Holes marks_in(const Image& image, const Part& part) {
   return marks;
 }
 
+Image with_marks(Image image, const Part& part, const Holes& blocks) {
+  for (const std::uint64_t offset : blocks) {
+    if (offset >= image.size()) break;
+    const auto [volume, at] = volume_at(part, offset);
+    store::fill_with_mark(volume_id(volume->name), at,
+                          std::span(image).subspan(offset, kBlockBytes));
+  }
+  return image;
+}
+
 bool lacks_in_its_files(const Hosts& hosts, const std::string& node, const Part& part,
                         const Holes& blocks) {
   const Holes unverifiable = hosts.wounds().unverifiable(node, part);
@@ -91,24 +101,36 @@ Holes MarkWatch::holes_in(const std::string& node, const Part& part, const Image
 
 Status MarkWatch::check(std::uint64_t epoch, const std::string& node, const Part& part,
                         const Image& held, const std::optional<Image>& right) {
-  const Look before = std::exchange(last_[{epoch, node, part.name}], {hosts_.world().now(), held});
+  Look& look = last_[{epoch, node, part.name}];
+  const Look before = std::exchange(look, {hosts_.world().now(), held});
   const Holes unverifiable = hosts_.wounds().unverifiable(node, part);
   for (const std::uint64_t offset : marks_in(held, part)) {
     const auto [volume, at] = volume_at(part, offset);
     if (!hosts_.wounds().may_have_cost(volume->name, {at, kBlockBytes})) {
       return fail("{} has a mark in {} at {}, where nothing struck", node, volume->name, at);
     }
-    if (!right || unverifiable.contains(offset) || hosts_.swapped_at(node) >= before.at ||
-        offset >= std::min(before.image.size(), right->size())) {
+    if (unverifiable.contains(offset) || hosts_.swapped_at(node) >= before.at ||
+        offset >= before.image.size() || (right && offset >= right->size())) {
       continue;
     }
-    const ByteView block = ByteView(*right).substr(offset, kBlockBytes);
-    if (block != ByteView(before.image).substr(offset, kBlockBytes) || is_zeroes(block)) continue;
-    if (!is_on_disk(node, part, offset, block)) {
+    const ByteView block = before.marked.contains(offset)
+                               ? before.marked.at(offset)
+                               : ByteView(before.image).substr(offset, kBlockBytes);
+    if (is_zeroes(block) || (right && block != ByteView(*right).substr(offset, kBlockBytes)))
+      continue;
+    // Until the mark is applied, the block may be in the journal alone. So it is looked for again.
+    look.marked[offset] = block;
+    if (right && !is_on_disk(node, part, offset, block) && has_applied_mark(node, part, offset)) {
       return fail("a mark has cost {} its good copy of {} at {}", node, volume->name, at);
     }
   }
   return {};
+}
+
+bool MarkWatch::has_applied_mark(const std::string& node, const Part& part,
+                                 std::uint64_t offset) const {
+  const auto applied = read_applied(hosts_.machine(node).disk(), folder_of(part.shard), part);
+  return applied && marks_in(*applied, part).contains(offset);
 }
 
 bool MarkWatch::is_on_disk(const std::string& node, const Part& part, std::uint64_t offset,

@@ -8,6 +8,7 @@
 namespace tidemark::simulator {
 
 Holes marks_in(const Image& image, const Part& part);
+Image with_marks(Image image, const Part& part, const Holes& blocks);
 // Each of the blocks is marked in the node's volume files, or has no checksum there.
 bool lacks_in_its_files(const Hosts& hosts, const std::string& node, const Part& part,
                         const Holes& blocks);
@@ -30,9 +31,11 @@ class MarkWatch {
   struct Look {
     Nanos at{};
     Image image;
+    std::map<std::uint64_t, Bytes> marked;  // The good blocks that it had where it now has marks.
   };
 
   Holes unplaced_marks(const std::string& node, const Part& part);
+  bool has_applied_mark(const std::string& node, const Part& part, std::uint64_t offset) const;
   bool is_on_disk(const std::string& node, const Part& part, std::uint64_t offset,
                   ByteView block) const;
 

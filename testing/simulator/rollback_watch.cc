@@ -3,10 +3,11 @@
 #include <ranges>
 
 #include "simulator/oracle.h"
+#include "wire/record.h"
 
 namespace tidemark::simulator {
 
-void RollbackWatch::begin(std::uint64_t epoch, Contents before, Contents after, Stamp now) {
+void RollbackWatch::begin(std::uint64_t epoch, Choices before, Contents after, Stamp now) {
   // The mix of an earlier one still counts only if this is to finish or undo that.
   if (!forbids_a_mix(after.begin()->first)) {
     for (Rollback& earlier : rollbacks_) earlier.before.clear();
@@ -43,25 +44,64 @@ Stamp RollbackWatch::parted_at(std::uint64_t epoch, const Contents& contents,
     bool has_new = false;
     for (const auto& [part, before] : one.before) {
       if (lacking.contains(part)) return parted;  // Then all of the database is withheld.
-      if (!contents.contains(part) || before == one.after.at(part)) continue;
-      has_old |= contents.at(part) == before;
-      has_new |= contents.at(part) == one.after.at(part);
+      if (!contents.contains(part)) continue;
+      const bool may_be_old = before.contains(contents.at(part));
+      const bool may_be_new = contents.at(part) == one.after.at(part);
+      has_old |= may_be_old && !may_be_new;
+      has_new |= may_be_new && !may_be_old;
     }
     if (has_old && has_new) parted = one.began;
   }
   return parted;
 }
 
+// No client has read the part in this epoch, so it is as the promoted cut has it, if that is known.
+void Oracle::begin_unread(EpochLog& log, const Part& part) {
+  const History* before = history_before(log, part.name);
+  if (before == nullptr || log.epoch.has_back_to() ||
+      wire::withholds(log.epoch, part.volumes.front().name)) {
+    return;
+  }
+  const auto& cuts = epochs_.at(log.epoch.number() - 1).cuts;
+  const auto cut = cuts.find(log.epoch.parent_cut().number());
+  if (cut == cuts.end() || wire::cut_of(cut->second.name) != wire::cut_of(log.epoch.parent_cut()) ||
+      !cut->second.contents.contains(part.name) || !cut->second.sizes.contains(part.name)) {
+    return;
+  }
+  auto image = before->image_of(cut->second.contents.at(part.name));
+  if (!image) return;
+  image->resize(cut->second.sizes.at(part.name));
+  served(log, part, *image);
+}
+
+// If that cut was not known, the part's history begins with an empty image in its place.
+bool Oracle::take_unread_start(EpochLog& log, CommittedCut& cut, const Part& part,
+                               const Image& image, const Holes& holes) {
+  const auto known = log.parts.find(part.name);
+  const History* before = history_before(log, part.name);
+  if (before == nullptr || known == log.parts.end() || !known->second.first_image.empty() ||
+      !rollbacks_.has_begun_on(part.name) ||
+      !known->second.history.contents_like(image, holes).empty() ||
+      before->contents_like(image, holes).empty()) {
+    return false;
+  }
+  check_first_image(log, part, with_marks(image, part, holes));
+  add_content(log, cut, part.name, fingerprint_of({}));
+  return true;
+}
+
 void Oracle::expect_rollback(const std::map<std::string, Image>& targets, bool is_withheld) {
   EpochLog& log = epochs_.rbegin()->second;
   const Stamp began = now();
-  Contents before;
+  RollbackWatch::Choices before;
   Contents after;
   for (const auto& [part, image] : targets) {
     after[part] = fingerprint_of(image);
-    if (is_withheld || !log.parts.contains(part)) expect_any_content(hosts_.parts().at(part), true);
+    const Part& configured = hosts_.parts().at(part);
+    if (!is_withheld && !log.parts.contains(part)) begin_unread(log, configured);
+    if (is_withheld || !log.parts.contains(part)) expect_any_content(configured, true);
     History& history = log.parts.at(part).history;
-    before[part] = history.fingerprint();
+    before[part] = history.contents_since_shown();
     history.send_whole(image, now());
   }
   rollbacks_.begin(log.epoch.number(), std::move(before), std::move(after), began);

@@ -2,6 +2,7 @@
 // was answered, and each byte of it must be exported, unless the promoted site has had it too.
 #include "inspect/divergence.h"
 #include "simulator/commands.h"
+#include "simulator/rollbacks.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -60,7 +61,8 @@ Status salvage_by_comparing(Cluster& cluster, Chore& chore, admin::Desk& desk,
         inspect::Divergence::Events{save, [](const std::string&) { return Status{}; }, done});
   }));
   if (is_swapped()) return {};
-  cluster.oracle().check_salvage(deposed.epoch, part.name, *salvaged);
+  cluster.oracle().check_salvage(deposed.epoch, part.name, *salvaged,
+                                 is_half_rolled_back(deposed, part));
   cluster.oracle().check_left_out(deposed.epoch, part.name, left_out);
   return {};
 }

@@ -152,8 +152,11 @@ Status check_set_aside(Cluster& cluster) {
     const std::string folder =
         rejoin::SetAside::folder_of(folder_of(part.shard), epoch.number() - 1);
     auto lay = [&](Image image) { return with_changes(disk, folder, part, std::move(image)); };
-    disk.peek(folder + "/.listed") != nullptr ? oracle.check_salvage(epoch, name, lay(*promoted))
-                                              : oracle.check_unlisted_set_aside(epoch, part, lay);
+    if (disk.peek(folder + "/.listed") == nullptr) {
+      oracle.check_unlisted_set_aside(epoch, part, lay);
+    } else {
+      oracle.check_salvage(epoch, name, lay(*promoted), oracle.rollbacks().has_begun_on(name));
+    }
   }
   return oracle.verdict();
 }

@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "group/placement.h"
+#include "ship/half_rollback.h"
 #include "source/exports.h"
 #include "status/problem_code.h"
 
@@ -241,6 +242,13 @@ void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
   if (is_judged() && is_lost_disk())
     status::set_problem(status, {status::Code::kSalvageUnready, kLostDisk});
   status.set_wrote_until_fenced(state().quiesced_epoch() != state().served_epoch());
+  for (const ship::proto::Volume& volume : state().layout().volumes()) {
+    if (ship::rollback_of(volume) == nullptr) continue;
+    const std::string text = fmt::format(
+        "{} is half rolled back, so its export and its salvage mix two moments", volume.name());
+    (*status.mutable_half_rolled_back())[volume.name()] = text;
+    status::add_problem(status, {status::Code::kRestoreUnfinished, text});
+  }
   if (!has_asked_all() || state().lacks_served_writes() || is_lost_disk()) return;
   for (const ship::proto::Volume& volume : state().layout().volumes()) {
     if (!volume.is_withheld() && !ship::is_being_restored(volume)) {

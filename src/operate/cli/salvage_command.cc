@@ -80,6 +80,16 @@ Result<std::vector<std::string>> export_local_copies(Session& session,
   return exported;
 }
 
+std::vector<std::string> half_rolled_back_volumes(const status::Answers& answers) {
+  std::set<std::string> names;
+  for (const admin::proto::NodeStatus& node : std::views::values(answers.nodes)) {
+    for (const admin::proto::ShardStatus& shard : node.shards()) {
+      for (const auto& [volume, text] : shard.half_rolled_back()) names.insert(volume);
+    }
+  }
+  return {names.begin(), names.end()};
+}
+
 Status salvage(const Invocation& invocation, const std::string& out) {
   const auto opened = Session::open(invocation);
   TRY(opened);
@@ -96,8 +106,9 @@ Status salvage(const Invocation& invocation, const std::string& out) {
   const auto lock = claim_salvage_folder(disk, root, session.config().group, status.epoch);
   TRY(lock);
   const status::SiteStatus promoted = session.look_at(status.epoch.source_site());
-  const std::set<std::string> added = status::shards_added_since(
-      session.config(), invocation.site, session.desk().ask(invocation.site));
+  const status::Answers answers = session.desk().ask(invocation.site);
+  const std::set<std::string> added =
+      status::shards_added_since(session.config(), invocation.site, answers);
   std::map<std::string, ShardFolder> folders;
   std::vector<std::string> missing;
   std::vector<std::string> unserved;
@@ -157,7 +168,13 @@ Status salvage(const Invocation& invocation, const std::string& out) {
   for (const auto& [name, folder] : folders) {
     if (folder.has_lost_writes()) damaged.push_back(name);
   }
+  const std::vector<std::string> mixed = half_rolled_back_volumes(answers);
+  if (!mixed.empty()) {
+    fmt::print("A rollback of {} was under way, so those files mix two moments.\n",
+               status::name_a_few(mixed));
+  }
   report() = {{"folder", root},
+              {"half_rolled_back_volumes", mixed},
               {"unserved_shards", unserved},
               {"missing_shards", missing},
               {"shards_on_lost_disks", on_lost_disks},
