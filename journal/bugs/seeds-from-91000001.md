@@ -18,3 +18,15 @@ To replay them, compile that commit's `testing/` against the libraries in `build
 
 **91001221 needs no `confirm`,** unlike [the rest of K5](forgotten-handover-and-a-changed-heir.md). An heir asks the old owner only if etcd's key lacks
 the handover, and here the key has it again. It could ask whenever that node answers. That was not built: a sick old owner would then delay ordinary handovers.
+
+## The last five, traced
+
+Each failed again on 5491986c, with `testing/` compiled at `-O1`. That took 52 files, and no build of the product.
+
+| Seed | Cause | Ended by | Scenario |
+|---|---|---|---|
+| 91000062 | `restore` asked the old owner in the milliseconds between its waking and its hearing of the handover. That said that it served, the emptied heir was silent, and so the command exited 0 with nothing to do. | It was still there. The inquiry now takes an owner for one that does not serve if etcd's key names a later one, and so waits for the heir. | `UnluckyHeir.ThatIsEmptiedIsRestored…`, which failed before |
+| 91002389 | A reload removed the node that had just inherited a shard. Only the owner judged that, and it was stopped. | ca1f30d4: all nodes judge for it. | `UnluckyHeir.ThatHasStoppedIsNotRemoved…`, which fails on 5491986c |
+| 91001566 | The second copy had slept since epoch 1. Its image was what it had served then, and the plan took that for the one promoted to epoch 3. So the oracle was right to refuse it: a real operator would have been given old data. | The rule `restore-no-image-of-a-past-epoch` | `SleptCopy.IsNotTakenForThePromotedImage`, which fails on 5491986c |
+| 91001886 | etcd forgot a handover. The old owner took its key back, and fed the heir the 48 bytes that begin a run. Then the handover surfaced. The heir held more than the seal and called its disk old, and the old owner stepped down all the same. | [The old owner objects](o07-forgotten-handover.md), and [an heir that was judged old hands the shard back](forgotten-handover-and-a-changed-heir.md). | `UnluckyHeir.ThatTheOldOwnerHasFedPastTheSeal…`. Its heir does stop, and hands back. On 5491986c the same steps do not get that far. |
+| 91002461 | A reload to one source copy met a handover, and the standby restarted. | Nothing: it is N140. | That of N140 |

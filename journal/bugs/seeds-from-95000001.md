@@ -70,3 +70,11 @@ None was replayed on its own commit. This is what recurred.
 | K70 | A file is lost while the nodes change (74) | 96001292 |
 | K70 | Random runs missed the removal of three rules | Not tried again. Each has a named scenario, in `Handover.*` or `HandoverFaults.*`. |
 | K67 | 128, 9000818 and 5005495 | No failure was like theirs, though the restores of K45 outlasted the run, as that of 128 did. The simulated operator now also takes the ways out above. |
+
+## Why N93, N96 and N114 were not replayed
+
+| Row | What was tried | What is known |
+|---|---|---|
+| N93 | The history was searched for the seeds and their builds. | The two of "no disk holds it" were never recorded, nor was the build on which 313 failed. There is nothing to replay. |
+| N96 | The same | Its seed was not recorded, and it ran with a patch that was never committed. It was listed 13 minutes after 4ada4e79, which ended an abort in the same file in a seed with moves. |
+| N114 | A build of c4ae2163, on which the sweep in the same entry ran. It had a busy machine's lowest priority, got through 12 of 489 steps in 12 minutes, and was given up. | No record says that 1044 and 1054 ran on that commit. 1044 was listed with 93000075, whose cause 95012009 confirmed. Why 1054 never ended is not known. |

@@ -5,6 +5,7 @@
 #include "status/problem_code.h"
 #include "wire/etcd_stall.h"
 #include "wire/images.h"
+#include "wire/owners.h"
 
 namespace tidemark::restore {
 namespace {
@@ -58,6 +59,14 @@ bool slept_through_an_epoch(const history::proto::State& second_copy) {
   const wire::CutName& image = second_copy.image_cut();
   return second_copy.has_image_cut() && image.number() == 0 &&
          image.term() + 1 != second_copy.epoch() && rule_holds("restore-no-image-of-a-past-epoch");
+}
+
+// As an owner that has just woken is. Its heir may be the one that needs a restore.
+bool is_superseded(const ShardFacts& shard) {
+  const mirror::ShardKey& key = shard.key.shard_key;
+  return shard.standing.phase() == Standing::SERVING && key.epoch() == shard.standing.epoch() &&
+         wire::is_later(key.owner(), shard.standing.owner()) &&
+         rule_holds("a-superseded-owner-does-not-serve");
 }
 
 using Keys = std::map<std::string, env::Entry>;
@@ -190,6 +199,9 @@ Status Inquiry::note(Result<std::map<std::string, env::Entry>> keys) {
     auto key = mirror::parse_key(name, (*keys)[mirror::key_of(name)]);
     TRY(key);
     shard.key = std::move(*key);
+    if (!is_superseded(shard)) continue;
+    shard.standing.set_phase(Standing::NOT_SERVING);
+    shard.standing.set_problem("it has been handed over to " + shard.key.shard_key.owner().node());
   }
   return {};
 }
