@@ -77,7 +77,10 @@ Status ConfigKeeper::start() {
   if (!stored && stored.error().code == 0) return std::unexpected(stored.error());
   if (is_damaged) env_.log.warn("{}", stored.error().message);
   TRY(seat_.file);
-  if (stored || may_start_on_its_file(env_.disk, seat_, follower_)) {
+  // It may have stopped before it stored the group's first config.
+  if (auto removal = load_edition(env_.disk, removal_folder()); removal && !stored && !is_damaged) {
+    search_.emplace(env_, seat_, follower_, begin_on, Search::Stored{std::move(*removal)});
+  } else if (stored || may_start_on_its_file(env_.disk, seat_, follower_)) {
     begin(draft_of(*seat_.file));
   } else {
     search_.emplace(env_, seat_, follower_, begin_on, std::nullopt, is_damaged);

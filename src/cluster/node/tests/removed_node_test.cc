@@ -73,6 +73,20 @@ TEST_F(RemovedNode, RemembersThatUntilItIsAddedAgain) {
   EXPECT_OK(group_->host("east-3").open("later.data"));
 }
 
+TEST_F(RemovedNode, RemembersThatThoughItNeverStoredAConfig) {
+  starts_unconfirmed_ = true;
+  start();
+  group_->stop("east-3");
+  std::ignore =
+      group_->machine("east-3").disk().remove(old_file_.nodes.at("east-3").data_dir + "/config");
+  give_its_volume_away(true);
+  boot();
+  group_->world.run_for(3s);
+  group_->world.network().isolate("east-3");
+  boot();
+  EXPECT_FALSE(comes_to_serve());
+}
+
 // hear-of-the-config-first
 TEST_F(RemovedNode, OneThatOnlyLostItsShardDoesNotServeItForAMoment) {
   start();
