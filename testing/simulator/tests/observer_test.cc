@@ -36,6 +36,7 @@ TEST(Observer, AgreesWithANewOneAfterTheStandbyHasLostEverything) {
   cluster.world().etcd("west").roll_back(empty_etcd);
   cluster.hosts().start("east-0");
   cluster.hosts().start("west-0");
+  ASSERT_OK(cluster.confirm("east"));
   cluster.run_for(8s);
   status::Observer newcomer(env, cluster.config(), "west");
   const status::SiteStatus fresh = look(cluster, newcomer).here;

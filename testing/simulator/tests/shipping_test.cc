@@ -172,6 +172,7 @@ TEST(Shipping, CommitsGoOnWhenAnOldDiskKnowsAnotherCutByTheCommittedNumber) {
     for (const auto& node : cluster.config().nodes_of("west")) cluster.hosts().wipe(node);
     cluster.world().etcd("west").wipe();
     cluster.hosts().start_the_dead();
+    ASSERT_OK(cluster.confirm("east"));
     ASSERT_OK(
         cluster.await("low numbers", [&] { return cluster.oracle().committed_cut() < number; }));
     ASSERT_OK(
