@@ -27,6 +27,8 @@ constexpr Nanos kPatience = 60s;
 constexpr Nanos kLevellingPatience = 1s;
 constexpr Nanos kPollInterval = 20ms;
 constexpr Nanos kTimeToMissANode = site::kLongestStall + 2s;
+// A lease of 3 s, or two polls in which a node that reaches only etcd finds the config there.
+constexpr Nanos kTimeToStopAnswering = 4s;
 constexpr Nanos kRehearsalInterval = 500ms;
 constexpr Nanos kReminderInterval = 3s;
 constexpr group::Lines::Patience kAnswerPatience{.in_all = 5s};
@@ -69,6 +71,7 @@ class Reload {
     TRY(unchanged(group::check_fits_etcd(next_edition())));
     TRY(unchanged(check_idle_shards_files(etcd)));
     note_lost_past();
+    may_a_silent_node_serve_ |= gives_a_removed_name_away();
     describe();
     if (options_.is_dry_run) return {};
     if (!removals_.empty() && !options_.may_remove) {
@@ -83,6 +86,7 @@ class Reload {
          removes_from_a_shard() ? std::array{source_, standby_} : std::array{standby_, source_}) {
       TRY(hand_out(site, *edition));
     }
+    if (may_a_silent_node_serve_) desk_.sleep(kTimeToStopAnswering);
     TRY(conclude(*edition));
     await_following_copies();
     return {};
@@ -411,8 +415,20 @@ class Reload {
       }
       removals_.insert(
           fmt::format("leave the files of shard {} on {} without its last writes", shard, node));
+      may_a_silent_node_serve_ |= !rehearsed_.contains(node);
     }
     return {};
+  }
+
+  // A node serves a removed volume to its last client, until it hears that the name is another's.
+  bool gives_a_removed_name_away() const {
+    auto has_rehearsed = [this](const std::string& node) { return rehearsed_.contains(node); };
+    if (std::ranges::all_of(config_.nodes_of(source_), has_rehearsed)) return false;
+    const group::DatabaseOf volumes = group::databases_in(config_);
+    const Edition present = latest().value_or(Edition{});
+    return std::ranges::any_of(present.births(), [&](const Edition::Birth& birth) {
+      return birth.is_removed() && volumes.contains(birth.volume());
+    });
   }
 
   // Nothing opens the journal of a shard that is removed. With no link, it applies that by itself
@@ -707,6 +723,7 @@ class Reload {
   group::DatabaseOf database_of_;  // Of those.
   std::uint64_t cut_ = 0;          // The last that is known to be committed.
   bool has_lost_to_the_first_ = false;
+  bool may_a_silent_node_serve_ = false;  // What is removed.
 };
 
 }  // namespace
