@@ -44,4 +44,4 @@ Seals are now trusted only with `--trust-etcd`. Without it the shards serve, the
 The peers see just what they would in a plain outage of etcd beside a dead host. So the only cure seemed to be to distrust every seal after each such outage, which stalls the whole image until
 `confirm --trust-etcd`, in groups that never restore etcd. That was not built.
 
-**Fourth fix.** The members can tell an outage from a restore, though the peers cannot. So [the check of etcd's continuity](../decisions/etcd-continuity.md) replaces the second fix, and that scenario passes.
+**Fourth fix.** The members can tell an outage from a restore, though the peers cannot. So [the check of etcd's continuity](../decisions/etcd-continuity.md) replaces the first two fixes, and that scenario passes.

@@ -44,6 +44,7 @@ A step of a host's clock changes the start time that its member shows. So a conn
 | Guard | Scenario that passes without it |
 |---|---|
 | A seal needs a node that has run all along, and stand-ins hand that watch on | `StaleSeal.LetsNoCutPassThoughItWasBrokenWhileItsPeersWereDown` |
+| Peers copy a silent shard's position from etcd every 250 ms, and a node that unseals waits 1 s for that | `StaleSeal.LetsNoCutPassThoughItWasBrokenOutOfEveryPeersReach` |
 | The leader voids every key when a serial falls | `MirrorRule.KeepsThePromises/EtcdGoesBack` |
 
 The others stay.

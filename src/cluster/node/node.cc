@@ -65,13 +65,10 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
       if (!config_.nodes.contains(other)) return std::nullopt;
       return config_.nodes.at(other).site == self_.site;
     };
-    auto wards = [this] {
-      return source_ ? source_->station().wards() : std::vector<std::string>{};
-    };
     notebook_.emplace(
         env, self_.data_dir + "/notes",
         notes::Notebook::Events{
-            is_of_this_site, std::bind_front(&Node::testify, this), wards,
+            is_of_this_site, std::bind_front(&Node::testify, this),
             std::bind_front(&Node::give_word, this),
             [this](const std::string& shard) { return config_.shards.contains(shard); }});
     room_.emplace(env, self_.data_dir,

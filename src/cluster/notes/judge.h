@@ -40,7 +40,6 @@ enum class Word {
 struct Statement {
   std::string who;
   Word word = Word::kSilent;
-  bool is_firsthand = false;    // It has run ever since it was told.
   bool knows_of_a_cut = false;  // Of the shard, though it may have lost it: the shard is not new.
 };
 using Statements = std::vector<Statement>;
@@ -91,8 +90,6 @@ struct Ruling {
 inline constexpr Nanos kPatienceWithStandby = 5s;
 // One failed machine must not keep another down.
 inline constexpr Nanos kPatienceWithPeers = 300ms;
-// A node that unseals with no peer to tell waits this long, for them to learn of it from etcd.
-inline constexpr Nanos kTimeForPeersToRead = 1s;
 
 Ruling judge(const Disk& disk, const Evidence& evidence);
 

@@ -95,7 +95,6 @@ void NoteClient::weigh_answer(Line& line) const {
   if (!line.testimony) return;
   line.statement.word = Word::kNothing;
   line.statement.knows_of_a_cut = line.testimony->knows_of_a_cut();
-  line.statement.is_firsthand = line.testimony->is_firsthand();
   for (const mirror::proto::Note& note : line.testimony->notes()) {
     line.statement.word = std::max(line.statement.word, question_.weigh(note));
   }
@@ -172,7 +171,6 @@ void NoteClient::send(Line& line, const std::optional<mirror::proto::Note>& note
     request.set_will_tell(question_.will_tell);
     request.set_owner_number(question_.owner.number());
     request.set_is_of_the_disk(question_.is_of_the_disk);
-    request.set_trusts_seal(trusts_seal_);
   }
   line.dialer->send(wire::pack(request));
 }

@@ -39,9 +39,8 @@ class NoteClient {
   void aim_at(const std::vector<std::string>& nodes);
   void ask_again();
   void redial_the_silent();
-  void say_seal_is_trusted() { trusts_seal_ = true; }  // With each later question.
-  void hang_up();                                      // Keeps the answers that it has.
-  void weigh_again();                                  // Those answers.
+  void hang_up();      // Keeps the answers that it has.
+  void weigh_again();  // Those answers.
   Statements statements() const;
   std::optional<mirror::proto::Note> furthest_lacked() const;
   std::vector<mirror::proto::Tail> fenced_tails() const;
@@ -73,7 +72,6 @@ class NoteClient {
   std::list<Line> lines_;
   std::optional<mirror::proto::Note> told_;
   std::optional<mirror::proto::Receipt> wanted_;
-  bool trusts_seal_ = false;
 };
 
 }  // namespace tidemark::notes

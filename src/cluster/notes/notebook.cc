@@ -5,7 +5,6 @@
 
 #include "base/rules.h"
 #include "mirror/checked_file.h"
-#include "notes/etcd_note.h"
 #include "wire/owners.h"
 
 namespace tidemark::notes {
@@ -13,7 +12,6 @@ namespace {
 
 constexpr std::uint32_t kFileFormat = 1;
 constexpr Nanos kSaveInterval = 1s;
-constexpr Nanos kReadInterval = kTimeForPeersToRead / 4;
 constexpr std::uint64_t kMaxFileBytes = 16 * kMiB;
 constexpr int kMaxNotes = 1 << 16;
 
@@ -44,7 +42,6 @@ Notebook::Notebook(env::Env env, std::string path, Events events)
       path_(std::move(path)),
       events_(std::move(events)),
       rest_timer_(env.loop.timer([this] { save(); })),
-      read_timer_(env.loop.timer([this] { read_etcd(); })),
       worker_(env.loop.worker("notes", env::Priority::kBackground)),
       callers_(
           env.network, kNotebookService,
@@ -60,7 +57,6 @@ Notebook::Notebook(env::Env env, std::string path, Events events)
            }}) {
   load();
   notes_.set_format(kFileFormat);
-  read_timer_->set(kReadInterval);
 }
 
 void Notebook::load() {
@@ -98,11 +94,6 @@ void Notebook::answer(wire::CallerId caller, const mirror::proto::ToNotebook& qu
       question.epoch() == testimony.epoch().number() && events_.has_shard(question.shard())) {
     far_tellers_[question.shard()] = {caller, question.epoch()};
   }
-  if (question.trusts_seal() && is_node(caller, true) && std::ssize(watched_) < kMaxNotes) {
-    watched_[question.shard()] = question.epoch();
-  }
-  const auto watched = watched_.find(question.shard());
-  testimony.set_is_firsthand(watched != watched_.end() && watched->second >= question.epoch());
   // A disk forgets its oldest runs, so the beginning counts only until the copy has received more.
   const auto begun = notes_.beginnings().find(question.shard());
   if (begun != notes_.beginnings().end() && begun->second.epoch() == question.epoch() &&
@@ -120,10 +111,6 @@ void Notebook::answer(wire::CallerId caller, const mirror::proto::ToNotebook& qu
   const auto known = notes_.by_shard().find(question.shard());
   if (known != notes_.by_shard().end() && known->second.epoch() >= question.epoch()) {
     *testimony.add_notes() = known->second;
-  }
-  const auto read = notes_.from_etcd().find(question.shard());
-  if (read != notes_.from_etcd().end() && read->second.epoch() == question.epoch()) {
-    *testimony.add_notes() = read->second;
   }
   callers_.send(caller, wire::pack(testimony));
 }
@@ -154,42 +141,6 @@ void Notebook::give_word_to_the_other_site() {
   events_.give_word(false, lifetime_.guard(on_word));
 }
 
-bool Notebook::is_in_touch(const std::string& shard) const {
-  return tellers_.contains(shard) && callers_.has(tellers_.at(shard));
-}
-
-void Notebook::read_etcd() {
-  read_timer_->set(kReadInterval);
-  if (!rule_holds("peers-read-etcd-for-a-silent-node")) return;
-  for (const std::string& shard : events_.wards()) {
-    if (is_in_touch(shard) || !being_read_.insert(shard).second) continue;
-    env_.etcd.get(note_key_of(shard), lifetime_.guard([this, shard](Result<env::Entry> entry) {
-      being_read_.erase(shard);
-      if (!entry || is_in_touch(shard)) return;
-      const auto stored = wire::unpack<mirror::proto::StoredNote>(entry->value);
-      if (stored && stored->format() == kStoredNoteFormat) take_from_etcd(shard, *stored);
-    }));
-  }
-}
-
-void Notebook::take_from_etcd(const std::string& shard, const mirror::proto::StoredNote& stored) {
-  auto is_known = [&](const auto& notes) {
-    const auto known = notes.find(shard);
-    return known != notes.end() &&
-           std::pair(known->second.epoch(), known->second.position().lsn()) >=
-               std::pair(stored.epoch(), stored.position().lsn());
-  };
-  // With no incarnation it is a revocation of 0.1.0, and no position.
-  if (stored.position().incarnation() == 0) return;
-  if (is_known(notes_.by_shard()) || is_known(notes_.from_etcd())) return;
-  mirror::proto::Note& note = (*notes_.mutable_from_etcd())[shard];
-  note.set_epoch(stored.epoch());
-  *note.mutable_position() = stored.position();
-  note.set_is_from_etcd(true);
-  is_changed_ = is_urgent_ = true;
-  save();
-}
-
 void Notebook::take_note(wire::CallerId caller, const mirror::proto::ToNotebook& request) {
   if (!is_node(caller, true)) return take_far_note(caller, request);
   const auto teller = tellers_.find(request.shard());
@@ -200,10 +151,8 @@ void Notebook::take_note(wire::CallerId caller, const mirror::proto::ToNotebook&
   if (note.position().incarnation() != request.note().position().incarnation()) {
     owed_receipts_.push_back(caller);
   }
-  const bool is_news =
-      notes_.mutable_from_etcd()->erase(request.shard()) > 0 || !is_same(note, request.note());
+  const bool is_news = !is_same(note, request.note());
   note = request.note();
-  watched_[request.shard()] = note.epoch();
   is_changed_ |= is_news && rule_holds("save-the-notes");
   if (!rest_timer_->is_set() || !owed_receipts_.empty()) save();
 }
@@ -260,7 +209,6 @@ void Notebook::take_beginning(wire::CallerId caller, const mirror::proto::ToNote
 void Notebook::save() {
   if (is_saving_ || !std::exchange(is_changed_, false)) return;
   is_saving_ = true;
-  is_urgent_ = false;
   worker_->compute(
       [&disk = env_.disk, path = path_,
        content = mirror::with_checksum(notes_.SerializeAsString())] {
@@ -269,7 +217,7 @@ void Notebook::save() {
       [this, owed = std::exchange(owed_receipts_, {})](const Status& saved) {
         is_saving_ = false;
         is_changed_ |= !saved;
-        rest_timer_->set(owed_receipts_.empty() && !is_urgent_ ? kSaveInterval : 0ns);
+        rest_timer_->set(owed_receipts_.empty() ? kSaveInterval : 0ns);
         if (!saved) {
           std::ranges::copy_if(owed, std::back_inserter(owed_receipts_),
                                [this](wire::CallerId caller) { return callers_.has(caller); });

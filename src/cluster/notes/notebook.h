@@ -1,9 +1,6 @@
 // What one node knows of other nodes' source disks, and the service that answers for it: see
 // witnesses.h. A beginning and the first note of a disk's run are saved at once, and later ones
 // within a second. A receipt for a note leaves at once; see receipts.h.
-//
-// A node that is cut off from its peers can still unseal and answer. So while one is out of touch,
-// they copy its position from etcd, and save that at once: etcd may go back.
 #pragma once
 
 #include <set>
@@ -23,7 +20,6 @@ class Notebook {
     std::function<std::optional<bool>(const std::string& node)> is_of_this_site;
     // Gives the node's epoch, and what its own copy of the shard has received.
     std::function<mirror::proto::Testimony(const mirror::proto::ToNotebook& question)> testify;
-    std::function<std::vector<std::string>()> wards;  // The shards whose peer this node is.
     // As in source/confirmation.h.
     std::function<void(bool is_for_this_site, Callback<mirror::proto::Testimony>)> give_word;
     std::function<bool(const std::string& shard)> has_shard;  // The config.
@@ -42,9 +38,6 @@ class Notebook {
   void send_receipt(wire::CallerId caller, const mirror::proto::ToNotebook& request);
   void revoke(wire::CallerId caller, const mirror::proto::ToNotebook& request);
   void take_beginning(wire::CallerId caller, const mirror::proto::ToNotebook& request);
-  void read_etcd();
-  void take_from_etcd(const std::string& shard, const mirror::proto::StoredNote& stored);
-  bool is_in_touch(const std::string& shard) const;
   bool is_node(wire::CallerId caller, bool of_this_site) const;
   void save();
 
@@ -55,16 +48,11 @@ class Notebook {
   std::map<std::string, wire::CallerId> tellers_;  // Only a shard's last one is believed.
   // The same for the other site's shards, with the epoch that each may speak of.
   std::map<std::string, std::pair<wire::CallerId, std::uint64_t>> far_tellers_;
-  // With the epoch: shards that have told this process, or whose stand-in has.
-  std::map<std::string, std::uint64_t> watched_;
   std::vector<wire::CallerId> owed_receipts_;  // For notes that are not being saved yet.
   std::vector<wire::CallerId> owed_words_;     // To the other site. They share a read of etcd.
-  std::set<std::string> being_read_;           // In etcd.
-  bool is_urgent_ = false;                     // Something from there is not being saved yet.
   bool is_changed_ = false;
   bool is_saving_ = false;
   std::unique_ptr<env::Timer> rest_timer_;
-  std::unique_ptr<env::Timer> read_timer_;
   std::unique_ptr<env::Worker> worker_;
   wire::Callers<mirror::proto::ToNotebook> callers_;
   Lifetime lifetime_;

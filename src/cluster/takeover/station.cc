@@ -1,7 +1,5 @@
 #include "takeover/station.h"
 
-#include <algorithm>
-
 #include "base/rules.h"
 
 namespace tidemark::takeover {
@@ -88,14 +86,6 @@ void Station::on_change() {
   report_.mutable_orphans()->Assign(orphans.begin(), orphans.end());
   report_.mutable_present()->Assign(present_.begin(), present_.end());
   takeover_leader_ ? takeover_leader_->on_reports() : leader_.send(wire::pack(report_));
-}
-
-std::vector<std::string> Station::wards() const {
-  std::vector<std::string> wards;
-  for (const auto& [name, shard] : group_.shards) {
-    if (std::ranges::count(shard.peers, node_) > 0) wards.push_back(name);
-  }
-  return wards;
 }
 
 std::vector<AbsentShard> Station::absent_shards() const {

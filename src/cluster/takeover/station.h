@@ -34,7 +34,6 @@ class Station {
   TakeoverLeader* takeover_leader() const {
     return takeover_leader_.get();
   }  // Null, except at the leader.
-  std::vector<std::string> wards() const;  // The shards whose peer this node is.
   const mirror::TailKeeper& keeper() const { return keeper_; }
   // Empty, except at the leader.
   std::vector<AbsentShard> absent_shards() const;

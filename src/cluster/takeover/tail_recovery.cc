@@ -52,7 +52,6 @@ void TailRecovery::on_key() {
   if (!key_.is_known()) return timer_->set(kRetryDelay);
   const mirror::ShardKey& shard_key = key_.value();
   has_heard_its_tails_ = false;
-  was_alone_ &= shard_key.state() == mirror::ShardKey::ALONE;
   if (wire::is_later(mirror::owner_in(shard_key, terms_.epoch.number()), owner())) {
     finish();
     return events_.on_superseded(shard_key.owner());

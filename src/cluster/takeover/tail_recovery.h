@@ -50,7 +50,6 @@ class TailRecovery {
   void claim_soon();
   const std::string& etcd_problem() const { return key_.problem(); }
   std::string problem() const;
-  bool was_alone() const { return was_alone_; }     // So nobody could have stood in for it.
   std::optional<env::Entry> standing_seal() const;  // Once it is home.
 
  private:
@@ -83,8 +82,7 @@ class TailRecovery {
   Nanos patient_until_{};
   std::optional<Nanos> stranded_at_;
   std::deque<mirror::Record> fetched_;
-  bool is_putting_back_ = false;  // The store writes as that incarnation.
-  bool was_alone_ = true;
+  bool is_putting_back_ = false;      // The store writes as that incarnation.
   bool has_heard_its_tails_ = false;  // All that the key names.
   bool awaits_store_ = false;
   bool awaits_accession_ = false;

@@ -170,13 +170,10 @@ void StartCheck::step() {
   if (stage_ == Stage::kNoting && has_word && are_peers_told() && !worker_) serve();
 }
 
-// Else a power cut of the site, and an etcd that goes back, could bring the seal to life again.
+// So they can void a seal that a backup of etcd shows, whatever the operator vouches for.
 bool StartCheck::are_peers_told() const {
   if (!rule_holds("peers-save-a-run-before-it-answers")) return true;
   const Nanos waited = env_.clock.steady() - *noted_at_;
-  if (site_.nodes.size() > 1 && !tail_recovery_->was_alone() && !peers_.has_a_receipt()) {
-    return waited >= notes::kTimeForPeersToRead;
-  }
   return peers_.has_all_receipts() || waited >= notes::kPatienceWithPeers;
 }
 
