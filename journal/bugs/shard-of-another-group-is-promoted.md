@@ -28,9 +28,15 @@ may need `trust-this-folder`. A copy that lagged across a change of the source's
 **Stores with no id.** Those of 0.2.0 were all stamped unasked, so a shard that was copied in before the upgrade passed. Each now goes through `Provenance` by itself, once, and a signed epoch does not
 outweigh an objection: `test_a_trials_shard_from_before_the_upgrade_is_not_taken`. To demand that somebody knows each would stop a copy that has received nothing yet.
 
-**What is left.** Such a shard passes if nobody who answers contradicts it, as does
-a folder of 0.1.0 beside an empty etcd: a site that was restored from a backup looks just the same. The whole folder of a trial under the same
-authority passes if etcd is silent or empty at the start. In each case the other copy keeps the group's data.
+**A silent or empty etcd** let the whole folder of a trial under the same authority pass (K16). Such a folder is now asked about like any other in doubt. A standby's waits until etcd lists it, or someone knows its
+committed cut. A promoted one waits if someone denies its promotion. A running node lists its folder again in an emptied etcd.
+
+Making every folder wait was rejected: a source's disk is judged before it serves anyway, and nodes that wait cannot vouch for each other.
+The cost is that a standby which restarts as a whole, with neither the source nor its etcd's keys, needs `trust-this-folder` on one node. Nothing tells it from the trial.
+`test_a_trials_folder_is_not_taken_while_etcd_cannot_tell` shows both.
+
+**What is left.** A shard with no id passes if nobody who answers contradicts it, as do a folder of 0.1.0 and a promoted trial's beside an empty etcd: a site that was restored from a backup looks just the same.
+In each case the other copy keeps the group's data.
 
 **Tests.** In `test_folders.py`: `test_one_shard_of_a_trial_is_not_taken_in_any_role`, `test_a_trial_under_the_same_authority_is_not_taken` and
 `test_the_good_copy_outlasts_a_trials_shard_that_was_trusted`.

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "history/lost_past.h"
-#include "notes/etcd_note.h"
+#include "notes/lagging_files.h"
 
 namespace tidemark::simulator {
 namespace {

@@ -5,10 +5,6 @@ import pytest
 from expected import check_scenario, shows
 
 SCENARIOS = {
-    "ACrashedHostIsNotRemovedWithStaleFilesAfterEtcdWasEmptied":
-        "N104: only etcd knows whether a shard that does not serve has stopped cleanly.",
-    "NoSecondDrillStartsOnACopyThatNeverMetTheFirst":
-        "N82: a copy that was away knows of no drill until it has met the other.",
     "AKilledPromotionDoesNotStopTheHistory":
         "K40: the pledge of a promotion that was killed stands for ten minutes.",
 }

@@ -65,13 +65,10 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
       if (!config_.nodes.contains(other)) return std::nullopt;
       return config_.nodes.at(other).site == self_.site;
     };
-    auto wards = [this] {
-      return source_ ? source_->station().wards() : std::vector<std::string>{};
-    };
     notebook_.emplace(
         env, self_.data_dir + "/notes",
         notes::Notebook::Events{
-            is_of_this_site, std::bind_front(&Node::testify, this), wards,
+            is_of_this_site, std::bind_front(&Node::testify, this),
             std::bind_front(&Node::give_word, this),
             [this](const std::string& shard) { return config_.shards.contains(shard); }});
     room_.emplace(env, self_.data_dir,
@@ -93,6 +90,12 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
                                  [this] { check_leading(); },
                                  std::bind_front(&EpochGate::judge, &gate_)});
     etcd_watch_.emplace(env, config, name, *membership_);
+    new_disk_.emplace(env, self_.data_dir, began_empty_, [this] {
+      // Before the first commit, no partner has anything to lend.
+      return etcd_watch_->do_commits_go_on() ||
+             (record().committed().number() == 0 &&
+              std::ranges::any_of(std::views::values(shards_), &Shard::applied_bytes));
+    });
     detaches_.emplace(env, config, self_, *membership_);
     promotion_hold_.emplace(env, config, name, *membership_);
     promotion_hold_->begin(voter_->accepted_before_start(), 0ns);
@@ -164,6 +167,8 @@ void Node::give_word(bool is_for_this_site, Callback<mirror::proto::Testimony> d
     word.set_has_word(source_ && source_->confirmation().has_lasting_word());
     word.set_is_unsure(!stored || !membership_->is_informed() || membership_->holds_commits());
     word.set_needs_other_copies(stored && !etcd_watch_->speaks_for_its_site(stored->record));
+    word.set_is_incomplete(new_disk_->is_new() &&
+                           !(stored && etcd_watch_->has_the_past(stored->record)));
     done(std::move(word));
   };
   if (is_for_this_site) return answer(fail("etcd was not asked"));
@@ -471,7 +476,7 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
       if (source_ && request.confirm() == record().epoch().number()) {
         source_->confirmation().take_operators_word();
         source_->station().take_operators_word();
-        if (request.trusts_etcd()) source_->station().trust_seals();
+        if (request.trusts_etcd()) source_->station().trust_etcd();
       }
     } else if (request.has_move()) {
       const Status begun = hand_over(request.move(), admin_.peer(caller).name);
@@ -540,7 +545,10 @@ void Node::obey(const admin::proto::Request& order, const std::string& from) {
     return;
   }
   if (order.has_detach()) {
-    for (const std::uint64_t id : order.detach().ids()) membership_->dismiss(wire::ShardId{id});
+    for (const std::uint64_t id : order.detach().ids()) {
+      order.standby_cut() != 0 ? membership_->note_detach(wire::ShardId{id}, order.standby_cut())
+                               : membership_->dismiss(wire::ShardId{id});
+    }
     return;
   }
   if (order.has_attach()) {

@@ -40,7 +40,6 @@ enum class Word {
 struct Statement {
   std::string who;
   Word word = Word::kSilent;
-  bool is_firsthand = false;    // It has run ever since it was told.
   bool knows_of_a_cut = false;  // Of the shard, though it may have lost it: the shard is not new.
 };
 using Statements = std::vector<Statement>;
@@ -91,14 +90,11 @@ struct Ruling {
 inline constexpr Nanos kPatienceWithStandby = 5s;
 // One failed machine must not keep another down.
 inline constexpr Nanos kPatienceWithPeers = 300ms;
-// A node that unseals with no peer to tell waits this long, for them to learn of it from etcd.
-inline constexpr Nanos kTimeForPeersToRead = 1s;
 
 Ruling judge(const Disk& disk, const Evidence& evidence);
 
-// A seal that etcd shows may come from a snapshot. It is lost if a peer of its shard knows of a
-// later write. Peers that were down know of none, so it serves only if one who answers has run all
-// along; so has this node, if it was running when the seal was made.
-Verdict judge_seal(const Statements& peers, bool saw_it_made, Nanos waited);
+// A seal that etcd shows may come from a backup. It is lost if a peer of its shard knows of a later
+// write. Their silence proves nothing, so it serves only if it `is_evidence` by site/continuity.h.
+Verdict judge_seal(const Statements& peers, bool is_evidence, Nanos waited);
 
 }  // namespace tidemark::notes

@@ -10,7 +10,7 @@
 #include "cli/reader.h"
 #include "group/placement.h"
 #include "history/lost_past.h"
-#include "notes/etcd_note.h"
+#include "notes/lagging_files.h"
 #include "rejoin/carry_back.h"
 
 namespace tidemark::cli {
