@@ -17,12 +17,15 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Commands in the simulator's random runs](decisions/commands-in-simulation.md)
 - [Comparing two copies by their checksum trees](decisions/comparer.md)
 - [Compression](decisions/compression.md)
+- [Which config a cut belongs to](decisions/config-of-a-cut.md)
 - [Serving on cores of its own](decisions/cores-apart.md)
 - [Which exchanges bound the leader's clock](decisions/cut.md)
 - [Durable answers, and the journal that makes them cheap](decisions/durable-answers.md)
 - [Failing over between etcd members](decisions/etcd-client.md)
+- [A key is evidence only if most of etcd has run without a break since it was written](decisions/etcd-continuity.md)
 - [Wake-ups on the way of a write](decisions/event-loop.md)
 - [Folding, and cycles by reference](decisions/folding.md)
+- [Shutting earlier releases out](decisions/formats.md)
 - [Cuts that no sick host holds up](decisions/grid.md)
 - [The group holds its config](decisions/group-config.md)
 - [Handing a shard over](decisions/handover.md)
@@ -52,7 +55,9 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Deciding a promotion once](decisions/promotion.md)
 - [Reads on several cores](decisions/reads.md)
 - [Testing with other people's software](decisions/real-software.md)
+- [Receipts: a host with no mirrors does not answer alone](decisions/receipts.md)
 - [References: sending a page's bytes once](decisions/references.md)
+- [How a copy regains points](decisions/regaining-points.md)
 - [How a copy regains a snapshot](decisions/regaining-snapshots.md)
 - [Restoring a lost source disk](decisions/restore.md)
 - [Rolling one database back](decisions/rollback.md)
@@ -63,7 +68,9 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Shipping, the backlog's place, and commit](decisions/shipping.md)
 - [The simulator does what operators do](decisions/simulated-operators.md)
 - [Checking every cut in a simulated group](decisions/simulator.md)
+- [What gives way on a full disk](decisions/snapshots-on-a-full-disk.md)
 - [Snapshots, and one undo log](decisions/snapshots.md)
+- [Each page of checksums exists twice](decisions/spare-checksums.md)
 - [The spool: a sequential log in front of cycles by reference](decisions/spool.md)
 - [Staging in layers: taking a backlog faster than the volumes can](decisions/staging.md)
 - [The store: journal, superblock and staging](decisions/store.md)
@@ -72,6 +79,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Two images](decisions/two-images.md)
 - [Who gives the site-wide answer](decisions/watch.md)
 - [A way back that destroys nothing](decisions/way-back.md)
+- [Who may write when a name has two users](decisions/who-may-write.md)
 
 ## Measurements
 
@@ -140,6 +148,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An added volume's copy left out the range of a refused write](bugs/copier-and-a-refused-write.md)
 - [The standby committed cuts before it had heard of a new shard](bugs/cuts-outrun-a-new-shard.md)
 - [Damage to the last sync dropped an answered write in silence](bugs/damage-passes-for-a-torn-sync.md)
+- [N150: after a power cut, one damaged entry made a snapshot show later bytes](bugs/damaged-entry-passes-for-torn.md)
 - [A dead client's request overwrote a write that came under another name](bugs/dead-client-by-another-name.md)
 - [A reload took a host that had just died for running (N132)](bugs/dead-host-passes-for-running.md)
 - [A dead host's shard was never handed over (N38)](bugs/dead-hosts-bar-outlasts-its-reason.md)
@@ -153,6 +162,8 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [E3: idle callers take memory, and a shortage of descriptors stops a copy](bugs/e03-idle-callers.md)
 - [E4: a drill of the past showed a grown device's earlier content](bugs/e04-drill-of-a-grown-volume.md)
 - [E5: a caller that reads no answers grows a node without bound](bugs/e05-unread-answers.md)
+- [0.2.0 opened an upgraded disk, and served half a rollback (N154)](bugs/earlier-release-opens-an-upgraded-disk.md)
+- [N156: what the oracle excused beside a rollback](bugs/excuses-beside-a-rollback.md)
 - [Expired certificates gave two false reports (N128)](bugs/expired-certificates-misreported.md)
 - [A first copy waited 5 s at each bad block (K55)](bugs/first-copy-waits-at-each-bad-block.md)
 - [A restore took a copy's first image for none (N143)](bugs/first-image-taken-for-none.md)
@@ -167,6 +178,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A forgotten handover took answered writes away if the heir had changed](bugs/forgotten-handover-and-a-changed-heir.md)
 - [A leader that had been frozen handed a shard over on a broken seal](bugs/frozen-leader-hands-over.md)
 - [An owner that was frozen with its clocks answered stale reads](bugs/frozen-owner-answers-stale-reads.md)
+- [N149: a full disk ended named snapshots](bugs/full-disk-ends-a-snapshot.md)
 - [On a full disk, a source copied its journal into memory (N49)](bugs/full-disk-puts-the-journal-in-memory.md)
 - [A mirror with a full disk still counted (N55)](bugs/full-mirror-blocks-the-handover.md)
 - [G1: one dead node at a promoted site kept the rejoin from ever ending](bugs/g01-dead-promoted-node-stalls-the-rejoin.md)
@@ -257,11 +269,13 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The mapper forgot a stop that systemd had not heard](bugs/mapper-forgets-a-stop.md)
 - [The mapper went by its own memory (N39)](bugs/mapper-goes-by-its-memory.md)
 - [U7: the mapper started stopped databases, and a new file system filled the disks](bugs/mapper-starts-and-fills.md)
+- [N152: a mark seemed to cost a copy its good block](bugs/mark-over-an-unapplied-block.md)
 - [Stalls and hangs whose cases no longer show them](bugs/mended-by-the-redesign.md)
 - [S29: a host that had lost its peers could put the whole image over 30 s behind](bugs/missed-patient-cut-is-not-retried.md)
 - [A `move` beside a `reload` left a database down (N125)](bugs/move-beside-a-reload.md)
 - [A `move` changed what a volume read](bugs/move-changes-a-volume-that-parted.md)
 - [A move from a stopped node leaves its engine running (N89)](bugs/move-from-a-stopped-node.md)
+- [N146: moving both standby copies in turn ended the history, unsaid](bugs/moving-copies-ends-the-history.md)
 - [A link that drops large packets passes for a backlog now and then](bugs/mtu-black-hole-passes-for-a-backlog.md)
 - [N1: an adopted namesake on a host that missed the removal](bugs/n01-namesake-after-a-missed-removal.md)
 - [N23: losing the first rack silenced the site's alerts](bugs/n23-one-rack-silences-alerts.md)
@@ -297,6 +311,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A link outage was blamed on a source's full or hung disk](bugs/outage-blamed-on-a-disk.md)
 - [A shard was left behind 80 ms after the link returned](bugs/outage-counted-against-a-shard.md)
 - [A promotion that overruled another kept its export names](bugs/overruling-keeps-the-names.md)
+- [A parted database that gained a volume was not taken back (N141)](bugs/parted-database-gains-a-volume.md)
 - [A promotion skipped the partings of an older image, and called an incomplete database whole](bugs/partings-of-an-older-image.md)
 - [K54: a host 30 ms from its leader was part of no patient cut](bugs/patience-ends-early.md)
 - [A point passed for whole though it lacked a removed volume, and three like leads (N63)](bugs/point-lacks-a-removed-volume.md)
@@ -364,6 +379,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Removing a database ended its snapshots, and the plan did not say so](bugs/removal-ends-snapshots-unannounced.md)
 - [`reload --yes` removed a volume under a client of `NAME@stale`](bugs/removal-overlooks-clients.md)
 - [Removing a volume from a stood-in shard left its second copy out of step](bugs/removal-strands-a-stood-in-copy.md)
+- [A removed node that had stored no config forgot its removal](bugs/removed-before-its-first-config.md)
 - [Removing any database barred every earlier snapshot from drills](bugs/removed-database-bars-snapshot-drills.md)
 - [A removed host that booted again served its old databases](bugs/removed-host-serves-on.md)
 - [The removal of a whole shard waited for nothing (N103, N104)](bugs/removed-shard-awaits-nothing.md)
@@ -389,6 +405,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A rollback blocked another host's restore, and a reload left it with no way on](bugs/rollback-meets-restore-and-reload.md)
 - [A rollback past a growth erased data that its plan did not count](bugs/rollback-past-a-growth.md)
 - [A rollback is refused past a volume that 0.2.0 added (N138, open)](bugs/rollback-past-an-older-addition.md)
+- [A rollback exited 0, and left blocks that a trusted file had got wrong (N144)](bugs/rollback-skips-disputed-blocks.md)
 - [A rollback went to another point than the one that was meant](bugs/rollback-takes-another-point.md)
 - [A rollback's room is counted, and not set aside](bugs/room-for-a-rollback.md)
 - [S1: uneven syncs at the standby choked the link](bugs/s01-uneven-standby-syncs.md)
@@ -426,6 +443,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A site that is slow all over keeps no leader (N136)](bugs/slow-site-keeps-no-leader.md)
 - [A smaller adopted volume under a removed one's name stopped both standby copies](bugs/smaller-volume-of-a-removed-name.md)
 - [A snapshot could not be made just after a pause of the commits](bugs/snapshot-held-behind.md)
+- [N145: `snapshot create` deleted a snapshot of the same name](bugs/snapshot-replaced-after-a-removal.md)
 - [A source's snapshot was on one copy, and status did not say so](bugs/source-snapshot-on-one-copy.md)
 - [A rollback that died between two hosts lost later writes, or its target (N10, K8)](bugs/split-rollback.md)
 - [A standby with a history read old content one page at a time](bugs/staged-slices-outran-the-read-ahead.md)
@@ -518,3 +536,4 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [`promote --image whole` left a database at two moments](bugs/whole-image-parts-a-database.md)
 - [N175: a host that woke from a freeze said that it served](bugs/woken-host-says-it-serves.md)
 - [Plain writes overflowed the superblock](bugs/writes-overflow-the-superblock.md)
+- [N148: a wrong wall clock ended snapshots](bugs/wrong-clock-ends-a-snapshot.md)

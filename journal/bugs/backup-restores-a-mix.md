@@ -14,10 +14,12 @@ An interrupted loop left the same, and a disaster meanwhile promoted it.
 
 **Fix.** `tidemark restore-backup` opens and checks every file of each chain, and compares the volumes with the backup's own config. It then halts and holds the volumes as a rollback does,
 with the backup's folder in the layout, so a restart, a handover and a promotion all know. The data goes through the restore's own service, so no NBD port is needed.
-qemu reads zeroes past the end of a file that was cut short, so `qemu-img check` runs on each.
+
+**What the first try missed.** `qemu-img check` passes a file that lacks less than a cluster, and qemu reads zeroes there. Nor did anything tie a file to its folder, so swapped files restored as a mix.
+`tidemark-backup` now lists each file's `cksum`, which needs no other package. For an older backup, the map of its data must end within the file.
 
 The service's version rose with the new order. At first it did not: a node of 0.2.1 took each write for a request with no order, and the command exited 0 with a mix.
 
 **Tests.** `tests/recovery/test_restore_backup.py`, and the manual's command in `test_postgresql_and_dovecot_recover_from_a_chain_in_a_new_group`.
 
-**Left.** qcow2 has no checksums of data, so a bit that rots in a backup is restored. With `--without-standby`, a stand-in can ship writes before the standby has heard of the hold.
+**Left.** A backup of an earlier release has no list, so rot and swapped files go unnoticed there. With `--without-standby`, a stand-in can ship writes before the standby has heard of the hold.

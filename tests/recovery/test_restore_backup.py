@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import subprocess
 from functools import cache
 from pathlib import Path
@@ -54,31 +55,36 @@ def backup(lab: Lab) -> Path:
 
 
 def test_a_backup_that_is_not_whole_changes_nothing(lab: Lab, backup: Path) -> None:
-    lab.connect("east", "db000.log").pwrite(content("db000.log", 2)[:512], 0)
-    lab.wait_until_replicated()
+    other = back_up(lab, full_every=1)
     resting = back_up(lab)
-    lab.connect("east", "db000.log").pwrite(content("db000.log", 2)[:512], 0)
-    lab.wait_until_replicated()
-    latest = back_up(lab)
     client = lab.connect("east", "db001.log")
     assert "--yes" in lab.tidemark("restore-backup", backup, site="east", check=False).stderr
 
-    os.truncate(resting / "db000.log.qcow2", SIZE // 2)
-    (backup / "db000.data.qcow2").unlink()
-    (resting / "db000.data.qcow2").unlink()
-    for folder, culprit in (backup, "db000.data.qcow2"), (latest, "db000.data.qcow2"):
-        refused = restore(lab, folder)
-        assert refused.returncode == 1 and culprit in refused.stderr, refused.stderr
-    os.truncate(backup / "db001.data.qcow2", SIZE // 2)
-    assert "db001.data.qcow2 is damaged" in restore(lab, backup, database="db001").stderr
-    (latest / "cluster.toml").unlink()
-    assert "no finished backup" in restore(lab, latest, database="db001").stderr
+    def refusal(folder: Path, **options: object) -> str:
+        refused = restore(lab, folder, **options)
+        assert refused.returncode == 1
+        return refused.stderr
+
+    shutil.copy(backup / "db001.log.qcow2", other)
+    assert "db001.log.qcow2 is damaged, or is not the file" in refusal(resting)
+    (other / "db000.data.qcow2").unlink()
+    assert "db000.data.qcow2 is missing" in refusal(other)
+    assert "db000.data.qcow2 or a file that it rests on" in refusal(resting)
+
+    (backup / "checksums").unlink()  # As an earlier release wrote it.
+    cut_short = backup / "db001.data.qcow2"
+    for lacking in 4096, SIZE // 2:
+        os.truncate(cut_short, cut_short.stat().st_size - lacking)
+        assert "db001.data.qcow2 is damaged" in refusal(backup)
+    (backup / "cluster.toml").unlink()
+    assert "no finished backup" in refusal(backup, database="db000")
     assert has_night(lab, 2) and client.pread(512, 0) == content("db001.log", 2)[:512]
 
 
 def test_one_database_is_restored_into_a_volume_that_has_grown(lab: Lab, backup: Path) -> None:
     edit(lab, r'(name = "db000.data"\nsize = )"\w+"', r'\1"20MiB"')
     lab.tidemark("reload", site="east", yes=True)
+    (backup / "checksums").unlink()  # As an earlier release wrote it.
     old_client = lab.connect("east", "db000.data")
     old_client.pwrite(b"later", SIZE)
     other_client = lab.connect("east", "db001.data")

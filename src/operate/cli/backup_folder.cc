@@ -4,6 +4,7 @@
 
 #include <array>
 #include <filesystem>
+#include <fstream>
 #include <nlohmann/json.hpp>
 
 #include "config/load.h"
@@ -82,23 +83,58 @@ class Qcow2Reader final : public restore::BackupReader {
   std::deque<Stretch> stretches_;  // From the next offset on.
 };
 
-// Gives the volume's size. qemu reads zeroes past the end of a file that was cut short, and only
-// its check tells.
+Result<nlohmann::json> ask_qemu(const std::string& verb, const fs::path& file) {
+  std::vector<std::string> words{"qemu-img", verb, "-f", "qcow2", "--output=json", file};
+  if (verb == "info") words.emplace_back("--backing-chain");
+  const auto output = devices::Child::output_of(words);
+  if (!output) return fail("{} or a file that it rests on cannot be opened", file.string());
+  auto list = nlohmann::json::parse(*output, nullptr, false);
+  if (!list.is_array() || list.empty()) return fail("qemu-img cannot list {}", file.string());
+  return list;
+}
+
+// The list has a line of `cksum` for each file of its folder.
+Status check_against(const fs::path& list, const fs::path& file) {
+  const auto output = devices::Child::output_of({"cksum", "--", file});
+  TRY(output);
+  const std::string wanted =
+      output->substr(0, output->find(' ', output->find(' ') + 1) + 1) + file.filename().string();
+  std::ifstream lines(list);
+  for (std::string line; std::getline(lines, line);) {
+    if (line == wanted) return {};
+  }
+  return fail("{} is damaged, or is not the file that this backup wrote: it does not match {}",
+              file.string(), list.string());
+}
+
+// All that can be told of a file from before the lists. qemu reads zeroes past the end of one that
+// was cut short, and its own check misses less than a cluster.
+Status check_length(const fs::path& file) {
+  const auto damaged = fail("{} is damaged", file.string());
+  if (!devices::Child::output_of({"qemu-img", "check", "-f", "qcow2", file})) return damaged;
+  const auto runs = ask_qemu("map", file);
+  TRY(runs);
+  std::error_code error;
+  const std::uint64_t size = fs::file_size(file, error);
+  for (const nlohmann::json& run : *runs) {
+    if (run.value("depth", 0) != 0 || !run.value("data", false) || !run.contains("offset"))
+      continue;
+    if (run.value("offset", size) + run.value("length", size) > size) return damaged;
+  }
+  return {};
+}
+
+// Gives the volume's size.
 Result<std::uint64_t> check_chain(const fs::path& file) {
-  const auto listed = devices::Child::output_of(
-      {"qemu-img", "info", "-f", "qcow2", "--backing-chain", "--output=json", file});
-  if (!listed) {
-    return fail("{} or a file that it rests on cannot be opened: {}", file.string(),
-                listed.error().message);
+  const auto chain = ask_qemu("info", file);
+  TRY(chain);
+  for (const nlohmann::json& link : *chain) {
+    std::error_code error;
+    const fs::path path = link.value("filename", "");
+    const fs::path list = path.parent_path() / "checksums";
+    TRY(fs::exists(list, error) ? check_against(list, path) : check_length(path));
   }
-  const auto chain = nlohmann::json::parse(*listed, nullptr, false);
-  if (!chain.is_array() || chain.empty()) return fail("qemu-img cannot list {}", file.string());
-  for (const nlohmann::json& link : chain) {
-    const std::string name = link.value("filename", "");
-    const auto checked = devices::Child::output_of({"qemu-img", "check", "-f", "qcow2", name});
-    if (!checked) return fail("{} is damaged: {}", name, checked.error().message);
-  }
-  return chain.front().value("virtual-size", std::uint64_t{0});
+  return chain->front().value("virtual-size", std::uint64_t{0});
 }
 
 // By volume.
@@ -142,10 +178,9 @@ Result<restore::Backup> check_backup(const config::Config& config, const BackupC
     if (!choice.databases.contains(database)) continue;
     if (!fs::exists(file_of(folder, volume), error)) {
       return fail(
-          "{} is missing. Take another backup for {}, and name the other databases with "
-          "--database. "
-          "If that volume was added since, first give it a database of its own with `tidemark "
-          "reload`",
+          "{} is missing. Restore {} from another backup's folder, and name the other databases "
+          "with --database. If that volume was added since, first give it a database of its own "
+          "with `tidemark reload`",
           file_of(folder, volume).string(), database);
     }
     const auto size = check_chain(file_of(folder, volume));

@@ -39,8 +39,8 @@ bool needs_snapshot(const proto::Layout& layout, std::uint64_t id, const std::st
 
 std::string how_to_end(const Rollback& rollback, const std::string& database) {
   if (!rollback.backup().empty()) {
-    return fmt::format("`tidemark restore-backup {} --database {}` finishes it", rollback.backup(),
-                       database);
+    return fmt::format("`tidemark restore-backup '{}' --database {}` finishes it",
+                       rollback.backup(), database);
   }
   if (rollback.is_presumed()) {
     return fmt::format(
