@@ -91,7 +91,11 @@ TEST_P(LateCommit, AVolumeHasTheSizeOfTheCutThatIsPulled) {
   ASSERT_OK(rig.hosts().hand("east-0"));
   rig.run_for(1s);
   const Bytes grown(before.size(), 'x');
-  rig.open("s0.data").value()->write(before.size(), grown, true, [](const Status&) {});
+  const auto volume = rig.open("s0.data").value();
+  const std::uint64_t most = volume->max_write_bytes();
+  for (std::uint64_t at = 0; at < grown.size(); at += most) {
+    volume->write(before.size() + at, grown.substr(at, most), true, [](const Status&) {});
+  }
   rig.run_for(1s);
   lose_disk();
   rig.run_for(1s);
