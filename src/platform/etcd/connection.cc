@@ -81,7 +81,7 @@ class Connection::Exchange : public std::enable_shared_from_this<Exchange> {
   using OnReply = std::function<void(Reply&)>;
 
   // A handler that goes on to `next`, unless the step failed or the owner has gone.
-  auto then(const char* step, auto next) {
+  auto then(const char* step, const auto& next) {
     return
         [self = shared_from_this(), step, next](error_code error, const auto&... results) -> void {
           if (!self->done_) return;
