@@ -748,7 +748,15 @@ TEST_F(TwoImages, AHostOnASlowNetworkIsPartOfACutEvery16Seconds) {
   const int host = cluster.fresh_status("east").leader == "east-0" ? 1 : 0;
   const std::string shard = fmt::format("s{}", host);
   fake::Machine& machine = cluster.machine(fmt::format("east-{}", host));
-  // With a request in every window, and no stall of its disk to hold their answers past it.
+  // With a request in every window, and no stall of its disk to hold their answers past it. So
+  // would a peer's receipt, so it gets etcd's, which the slow network does not delay.
+  const std::string node = fmt::format("east-{}", host);
+  cluster.network().tap([node](const fake::Network::Route& route, env::Message& message) {
+    if (route.service == "notes" && route.from == node && !route.is_reply) message.head.clear();
+  });
+  cluster.world().etcd("east").faults().latency = {5us, 10us};
+  cluster.network().reset(node, "east");
+  cluster.run_for(3s);
   machine.timing().slow_job_chance = 0;
   std::function<void()> write = [&] {
     cluster.traffic().client("east", shard).write({.length = 512}, false);
