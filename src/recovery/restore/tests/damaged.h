@@ -146,7 +146,9 @@ class Damaged : public Rig {
   }
   void leave_room(std::uint64_t bytes) {
     fake::Disk& disk = cluster().machine("west-1").disk();
-    disk.faults().capacity = disk.bytes_used() + 2 * cluster().config().journal_size + bytes;
+    // It keeps a journal free, and one more for each shard with a snapshot.
+    const auto journals = 1 + cluster().hosts().node("west-1")->status({}).shards_size();
+    disk.faults().capacity = disk.bytes_used() + journals * cluster().config().journal_size + bytes;
   }
   fake::Random& random() { return cluster().world().random(); }
 
