@@ -6,6 +6,8 @@
 #include "base/rules.h"
 #include "history/disputed.h"
 #include "history/history_service.h"
+#include "history/scan.h"
+#include "history/sending.h"
 #include "history/shelf.h"
 #include "undo/protocol.h"
 
