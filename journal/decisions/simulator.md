@@ -322,3 +322,18 @@ Four failed in the ordinary strikes. All four repeated on a rebuild of that tree
 | 494 | A handover never ends | The oracle | A restore was to pull from a second copy with a rotted block, of a part that no client had seen since the promotion. The oracle had no history to fill the block from, so the operator never agreed. It now uses the epoch before, if just one content fits. |
 
 `Rejoin.NoWriteIsMissingFromAShardThatWasRestoredFromTheOldImage` repeats 1010. The last two have no scenario.
+
+## Moves and rollbacks in a third of the runs
+
+They were in 12% and 10% of ordinary runs, so about one run in 80 had both, and features break where they meet. Now one in nine has.
+
+| Shares | Seeds | Processor time for each | Changes of owner in 100 | Rollbacks of a part in 100 | Failed |
+|---|---|---|---|---|---|
+| 12% and 10% | 1 to 100, on two builds | 1.1 s and 0.9 s | 29 and 44 | 10 and 7 | 0 |
+| A third each | 1 to 300 | 1.8 s | 162 | 37 | 1 |
+| All with rollbacks | 1 to 200 | 1.8 s | 40 | 75 | 1 |
+
+The machine was busy. The 200 seeds of `make test` take about 160 s more of one core, in eight blocks that run side by side.
+
+Seed 207 was the simulated operator's fault: it did not restore a shard that a promotion gave to a node with no image, if that node's disk had been struck earlier. It does now, and the seed passes.
+It also restores a shard that was handed over to a lent disk. Seed 8 with rollbacks was N141: a parted database gained a volume on another shard. N140 failed none of these.

@@ -2,6 +2,7 @@
 
 #include "mirror/checked_file.h"
 #include "notes/etcd_note.h"
+#include "wire/owners.h"
 #include "wire/pack.h"
 
 namespace tidemark::simulator {
@@ -14,7 +15,14 @@ Callback<> Loans::take_own_disk(const std::string& node) {
       unserved.insert(name);
     }
   }
-  return [this, node, unserved, own = cluster_.machine(node).disk().snapshot()] {
+  return [this, node, unserved, before = cluster_.oracle().epoch(),
+          own = cluster_.machine(node).disk().snapshot()] {
+    // So does one that is handed over to the node meanwhile.
+    const wire::Epoch& epoch = cluster_.oracle().epoch();
+    for (const auto& [shard, owner] : epoch.moves()) {
+      if (owner.node() == node && wire::supersedes(epoch, before, shard))
+        begun_in_epoch_[shard] = epoch.number();
+    }
     for (const std::string& shard : unserved) {
       if (!is_known_to_have_served(shard)) continue;
       begun_in_epoch_[shard] = cluster_.oracle().epoch().number();
