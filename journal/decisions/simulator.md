@@ -331,6 +331,7 @@ They were in 12% and 10% of ordinary runs, so about one run in 80 had both, and 
 |---|---|---|---|---|---|
 | 12% and 10% | 1 to 100, on two builds | 1.1 s and 0.9 s | 29 and 44 | 10 and 7 | 0 |
 | A third each | 1 to 300 | 1.8 s | 162 | 37 | 1 |
+| The same, with the operator mended | 301 to 500 | 1.7 s | 103 | 34 | 0 |
 | All with rollbacks | 1 to 200 | 1.8 s | 40 | 75 | 1 |
 
 The machine was busy. The 200 seeds of `make test` take about 160 s more of one core, in eight blocks that run side by side.
