@@ -8,4 +8,4 @@
 **Fix.** The parting [says which volumes came later](../decisions/config-of-a-cut.md). They go back to blank, in a promotion and in a restore, whether or not their shard has returned.
 The oracle's excuse is gone: it checks that such a volume really is newer than the cut, and that some disk has kept every other.
 
-**Tests.** `PartedDatabase.*`.
+**Tests.** `PartedDatabase.*`, and `test_a_restore_takes_a_parted_database_back_though_it_has_gained_a_volume`.

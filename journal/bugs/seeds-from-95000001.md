@@ -20,7 +20,7 @@ All 32 failures were run again on that commit with the mends below and the fix o
 | 95001293 | K20 | The leader, which was the only mirror, hung. A shard went alone and answered a write, and its host was lost 0.8 s later with nothing shipped. etcd was put back, and the leader woke and stood in. A cut passed the write, and status gave a lag of 0.1 s. So [K20](forgotten-going-alone.md) needs no failed link. | `NoCutPassesAShardThatWentAloneBesideAHungLeader` |
 | 95010310, 95014772 | N140 | A reload to one source copy met a handover. The standby takes an heir after that only if this run of it has seen two copies, and it had restarted. | `AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby`. Both seeds pass once the operator sets two copies again, as status says. |
 | 95013555 | N142 | Such a reload had reached the standby and the local copy, but not the owner, whose lease had run out. A node vouches for an owner only while its own config has two copies (`Node::testify`), so the writes waited. | `AShardGoesAloneWhileOnlyTheStandbyHasEndedLocalCopies` |
-| 95010316 | N141 | A parted database gained a volume on a shard that was left behind before the parting. The parting lists it, no copy of that shard has the cut, and so `choose_partings` drops the whole database. | `APartedDatabaseStillGoesBackAfterItGainsAVolumeOnAnotherHost`. The oracle no longer asks for the new volume at that cut, so the seed passes. |
+| 95010316 | N141 | A parted database gained a volume on a shard that was left behind before the parting. The parting lists it, no copy of that shard has the cut, and so `choose_partings` drops the whole database. | [Fixed later](parted-database-gains-a-volume.md) |
 | 95000920, 95011697, 95012224 | K45 | `restore` waits 30 s for the cut that holds a seal, and each new low of the other shards' backlog renews that. A run waited 33 to 75 s, and the operator needs two. In the first two seeds the stand-in needed `confirm`. The third was in a rejoin, and why no cut came there is not established. | `ARestoreAwaitsNoCutWhileTheStandInNeedsAWord`. The first seed ends well if it is given more time. |
 
 The scenarios of K20 and of N140 to N142 pass with their triggers left out.

@@ -253,12 +253,15 @@ paths = {{ east-0 = "{device}" }}
             and "db000" in line] == [True], said
 
 
-def test_a_restore_takes_a_parted_database_back_though_it_has_gained_a_volume(lab: Lab) -> None:
+@pytest.mark.parametrize("shard", ["mbx001", "mbx002"])
+def test_a_restore_takes_a_parted_database_back_though_it_has_gained_a_volume(lab: Lab,
+                                                                              shard: str) -> None:
+    """The second shard had no part in that database."""
     lab.up(hosts=3, databases=3, split=True, volume_size="16MiB", set="replication.mirrors=off")
     write_and_replicate(lab, b"old")
     lab.wipe("east-0")
     await_newest_image(lab)
-    added = '\n[[shards.mbx001.volumes]]\nname = "db000.more"\nsize = "2MiB"\n'
+    added = f'\n[[shards.{shard}.volumes]]\nname = "db000.more"\nsize = "2MiB"\n'
     lab.config.write_text(lab.config.read_text() + added)
     lab.tidemark("reload", site="east")
     names = ["db000.data", "db000.more"]
