@@ -100,6 +100,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 
 ## Reviews
 
+- [Attacks on the restore of backups, grafts among trims, and compared clocks](reviews/attacks-on-backups-trims-and-clocks.md)
 - [Attacks on the comparer, the mover and local copies](reviews/attacks-on-comparing-and-moving.md)
 - [Attacks on the fixes to recovery](reviews/attacks-on-recovery.md)
 - [Attacks on snapshots, bitmaps and rollbacks](reviews/attacks-on-snapshots.md)

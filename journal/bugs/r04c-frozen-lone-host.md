@@ -68,6 +68,8 @@ A lookout asks the same before it serves an aged view, so a slow survey still dr
 
 **Tests.** `JustFrozen.*`, `FrozenInTurn.*` and `Lookout.ThatWasJustFrozenUnderstatesNoLag`. Three of them were the known bugs' tests.
 
+**What the first try missed.** It dated each peer's question apart. A peer that started late then seemed to leave a gap of microseconds, and the lag was unknown in four runs of four.
+
 **Cost.** Each node sends four small messages a second. A status takes one more round trip, which in a site of one or two nodes crosses the link. A host that reaches no other machine shows no lag.
 
-**Left.** A freeze while the node is stopped, or of all the machines that it compares with: nothing then saw the time pass.
+**Left.** A freeze while the node is stopped or before its first comparison, or of all the machines that it compares with: nothing then saw the time pass.

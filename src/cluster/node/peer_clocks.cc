@@ -46,9 +46,10 @@ void PeerClocks::dial() {
 }
 
 void PeerClocks::ask() {
+  const Nanos now = env_.clock.boot();  // One for all, so that their readings leave no gap.
   for (auto& [node, line] : lines_) {
     if (line.asked_at.size() >= kMostUnanswered) continue;
-    line.asked_at.push_back(env_.clock.boot());
+    line.asked_at.push_back(now);
     line.channel->send(wire::pack(ship::proto::Moment{}));
   }
 }
