@@ -214,11 +214,13 @@ void ConfigKeeper::store(const Edition& edition, Origin origin, config::Document
 
 // A restart must not bring back a config that was refused once it had been stored.
 void ConfigKeeper::store_again() {
-  if (!is_accepted(edition_.version())) return;
   is_storing_ = true;
   worker_->compute(
-      [this, edition = edition_] {
-        return store_edition(env_.disk, seat_.self().data_dir, edition);
+      [this, edition = edition_]() -> Status {
+        const std::string& data_dir = seat_.self().data_dir;
+        if (is_accepted(edition.version())) return store_edition(env_.disk, data_dir, edition);
+        TRY(env_.disk.remove(data_dir + "/config"));  // It had stored none before.
+        return env_.disk.sync_folder(data_dir);
       },
       [this](const Status&) { is_storing_ = false; });
 }
