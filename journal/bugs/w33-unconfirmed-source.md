@@ -76,10 +76,11 @@ After a refill, no node speaks for another until commits have gone on for 2 s.
 | Trust etcd again once the refill has ended | It ends when every node has been heard, and the empty one counts. |
 | Trust it after one more commit | The copies can commit what they hold, with the source long dead. |
 | Never take an empty disk's word | A group with one standby node would need `confirm` whenever that disk is replaced while the source is down. |
+| Count only data or commits as having heard the source | Tried. A node of the first source that owns no shard stayed new, and was no witness after its site had rejoined (seed 98000161). Now its own site's word counts too. |
 | A file that says that the disk has heard the source | No disk of an earlier release has it. |
 
 **Cost.** `confirm` is needed if the source restarts as a whole before it has reached a new standby disk, where etcd is empty or refilled too, and no shard has only older disks.
-Before the first commit, etcd counts as empty.
+Before the first commit, etcd counts as empty, and after most of its members have restarted it counts as refilled.
 
 **What is left.** An *old* disk beside an emptied etcd looks like one that was only down. So does an empty one beside an etcd that missed a promotion without etcd, and never stopped.
 If the source's own etcd is emptied as well, it takes the group for new.

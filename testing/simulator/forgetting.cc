@@ -35,8 +35,9 @@ void confirm_beside_an_emptied_site(Mayhem& m, const wire::Epoch& epoch,
                                     const admin::proto::ShardStatus& shard) {
   const std::string standby = m.cluster.standby();
   const Oracle& oracle = m.cluster.oracle();
-  const bool has_etcd_the_past =
-      !m.rolled_back_etcds.contains(standby) && oracle.committed_cut() != 0;
+  const bool has_etcd_the_past = !m.rolled_back_etcds.contains(standby) &&
+                                 !m.restarted_etcds.contains(standby) &&
+                                 oracle.committed_cut() != 0;
   if (!shard.problem().contains("to confirm that it has not been promoted") ||
       epoch.number() != oracle.epoch().number() || !m.has_harmed_disk(standby) ||
       has_etcd_the_past) {

@@ -91,6 +91,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
                                  std::bind_front(&EpochGate::judge, &gate_)});
     etcd_watch_.emplace(env, config, name, *membership_);
     new_disk_.emplace(env, self_.data_dir, began_empty_, [this] {
+      if (source_ && source_->confirmation().has_word()) return true;
       // Before the first commit, no partner has anything to lend.
       return etcd_watch_->do_commits_go_on() ||
              (record().committed().number() == 0 &&

@@ -225,6 +225,20 @@ TEST(Confirmation, AStandbyThatHasLostItsDiskOrItsEtcdGivesItsWordButNotOneThatH
   EXPECT_TRUE(serves_after_losing(false, false));
 }
 
+// East-1 holds a copy of the shard only once its site is the standby.
+TEST(Confirmation, ANodeOfTheFirstSourceIsAWitnessThoughItHasNeverHadData) {
+  Group group(1, Shape{.east_nodes = 2, .west_nodes = 1, .shards = 1});
+  ASSERT_OK(group.start_and_rest());
+  ASSERT_OK(group.promote("west"));
+  group.run_for(2s);
+  cut_power(group, "west");
+  ASSERT_OK(group.rejoin("east"));
+  group.world().etcd("east").wipe();
+  group.run_for(5s);
+  group.hosts().start("west-0");
+  EXPECT_TRUE(group.ever_serves("west"));
+}
+
 TEST(Confirmation, NoOneDeadStandbyNodeKeepsTheSourceWaiting) {
   for (const int nodes : {2, 3, 12}) {
     for (const char* dead : {"west-0", "west-1"}) {
@@ -272,6 +286,9 @@ TEST(Confirmation, AStandbyGivesItsWordWithoutEtcdOrWithoutANode) {
   group.hosts().start("east-0");
   EXPECT_TRUE(group.ever_serves("east"));
   group.world().etcd("west").faults() = {};
+  // A node speaks for another only once it has seen that run since it last lacked etcd.
+  ASSERT_OK(group.catch_up());
+  group.run_for(2s);
   group.machine("west-0").kill();
   group.hosts().start("east-0");
   EXPECT_TRUE(group.ever_serves("east"));
