@@ -94,6 +94,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The processor time of a write](measurements/processor-time.md)
 - [The return trip and the daily work, at 800 volumes](measurements/return-trip.md)
 - [Six hundred hosts](measurements/scale.md)
+- [400 seeds from 98000001](measurements/seeds-from-98000001.md)
 - [The customer's sixty hosts, on separate machines](measurements/sixty-machines.md)
 - [The system tests under slow syncs](measurements/slow-syncs.md)
 - [The cost of a write](measurements/write-path.md)
@@ -357,6 +358,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A shard that was removed and added again zeroed blocks of its adopted file](bugs/readopted-file-is-zeroed.md)
 - [On a rebuilt copy, deleting a snapshot freed nothing (N119)](bugs/rebuilt-copy-keeps-deleted-snapshots.md)
 - [Replacing both standby disks in turn ended every snapshot](bugs/rebuilt-copy-lacks-its-snapshots.md)
+- [A refused config came back at a restart, on a node that had stored none before](bugs/refused-first-config-comes-back.md)
 - [A refused `promote --image before-rejoin` had rejoined the site](bugs/refused-promotion-rejoins.md)
 - [A refused `promote --at --yes` stopped the history](bugs/refused-promotion-stops-the-history.md)
 - [A refused rollback left a volume dead](bugs/refused-rollback-kills-the-volume.md)
