@@ -38,6 +38,6 @@ The old name opens nothing, and its refusal gives the new one.
 
 **Not chosen.** To give no name whenever an owner is silent would fail every client that waits for its host. To tell the standby needs both of its copies, and a restore must work with one, or none.
 
-**Test.** `EndedNames.HoldEachNameThatTheStandbyStillGives…` replaces `TheStandbyGivesNoNameThatARestoreHasEnded`, which asked the standby itself to know.
+**Tests.** `test_exports_takes_no_name_from_a_standby_that_has_missed_a_restore` and `EndedNames.HoldEachNameThatTheStandbyStillGives…` replace `TheStandbyGivesNoNameThatARestoreHasEnded`, which asked the standby itself to know.
 
 **Left.** If the source's etcd is silent too, `exports` takes the standby's word, as before.

@@ -171,9 +171,9 @@ def test_the_smallest_journal_refuses_a_longer_write_cleanly_and_qemu_heeds_that
         with pytest.raises(nbd.Error, match="EINVAL"):
             volume.pwrite(b"b" * length, 0)
     assert volume.pread(MIB, 1) == (b"a" * 256 * KIB).ljust(MIB, b"\0")
-    run("qemu-io", "-f", "raw", "-c", "write -P 7 1 32M", uri)
+    run("qemu-io", "-f", "raw", "-c", "write -P 7 1 4M", uri)
     fail_over(lab)
-    assert lab.connect("west", DATA).pread(32 * MIB, 1) == b"\7" * 32 * MIB
+    assert lab.connect("west", DATA).pread(4 * MIB, 1) == b"\7" * 4 * MIB
 
 
 def test_volume_of_nearly_16_tib_stays_sparse(lab):

@@ -139,6 +139,18 @@ def test_a_client_that_reconnects_never_reads_a_volume_that_a_restore_took_back(
             connect(earlier)
 
 
+def test_exports_takes_no_name_from_a_standby_that_has_missed_a_restore(lab):
+    small_lab(lab, hosts=2, set="replication.mirrors=off")
+    lab.wait_until_on_every_copy()
+    lab.kill("west-1")
+    lose_the_disk_and_restore(lab, yes=True)
+    lab.kill("east-0", "west")  # With no etcd there, the shard is not left behind.
+    lab.start("west-1")
+    wait_until(lambda: lab.status("west")["committed_cut"], "the standby to open its copies")
+    listed = lab.tidemark("exports", site="east", check=False).stdout
+    assert "db001.data" in listed and VOLUME not in listed
+
+
 def test_a_promotion_renames_the_exports_and_a_restore_that_loses_nothing_does_not(lab):
     lab.up(hosts=3, set="replication.mirrors=on")
     first, prepared = lab.exports("east")[VOLUME], lab.exports("west")[VOLUME]
