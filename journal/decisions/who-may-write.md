@@ -29,15 +29,18 @@ Only the client knows. One side could already say it, by `@read-only`.
 | **That reader gets `EPERM` instead** | Chosen. qemu passes an error on. A sign of life first stops a dead client that has no proxy. |
 | **`@exclusive`: the newest such connection is the only writer** | Chosen, for the pairs above. It needs no stored state, since no connection outlasts its node. |
 
+A tester broke two first versions. At the Unix socket the rule held both ways, so a late write that came first ended the successor. And an exclusive connection to a name that
+had ended still held the new name.
+
 An exclusive connection takes the volume at its first request, not in its handshake: a proxy may also deliver an attempt to connect that qemu has given up.
 
 ## Cost
 
-An engine's first write over a reader's bytes waits for a round trip and a delayed acknowledgement, once for each reader. Two different programs can no longer overwrite each other while both are connected.
+An engine's first write over a reader's bytes waits for a round trip and a delayed acknowledgement, once for each reader. A program can no longer overwrite what a newer one has written while both are connected.
 
 ## What is left, under the plain name only
 
 - Behind a proxy to the Unix socket, a late write lands if the successor is the same program, has only read, or has left.
 - A killed reader ends a TCP engine that then overwrites what it read, unless the engine had displaced it before.
-- Behind a TCP proxy, a late write lands on what a connected successor has only read. That successor then cannot write, unless it is a mapped device or loses its connection first.
+- Behind a TCP proxy, or from a hung engine that wakes, a late write lands on what a connected successor has only read. That successor then cannot write, unless it is a mapped device or loses its connection first.
   Before, that write was dropped: this is the price of the first pair.

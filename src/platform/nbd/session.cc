@@ -146,7 +146,8 @@ Session::Step Session::step_handshake() {
     traffic_ = &commons_->traffic[commons_->volume_behind(terms_.name)];
     others_requests_ = traffic_->requests;
     if (!terms_.is_read_only) {
-      user_ = traffic_->sharing.join({.program = link_->program(),
+      user_ = traffic_->sharing.join({.export_name = terms_.name,
+                                      .program = link_->program(),
                                       .is_exclusive = terms_.is_exclusive,
                                       .is_device = terms_.volume->is_for_a_device()});
     }

@@ -12,19 +12,25 @@ constexpr std::string_view kOvertaken =
     "another connection has changed what this one had read: stop what used it, and attach anew";
 
 // Whether `bound` must not undo a request of `user`. At the Unix socket, a program may have several
-// connections, as nbdfuse and fio do, and must order its own writes.
-bool binds(const Sharing::Client& user, const Request& request, const Sharing::Client& bound) {
+// connections, as nbdfuse and fio do, and must order its own writes. A successor there is
+// the newer connection, or a device.
+bool binds(const Sharing::Client& user, const Request& request, const Sharing::Client& bound,
+           bool is_bound_older) {
   if (!bound.program) return true;
+  if (!is_bound_older && !user.is_device) return false;
   return !bound.is_device && request.changes_data() && user.program != bound.program;
 }
 
 }  // namespace
 
 Sharing::UserId Sharing::join(Client client) {
-  const auto holds = [](const auto& other) {
-    return other.second.client.is_exclusive && other.second.displaced_as.empty();
-  };
   User user{std::move(client)};
+  // One under a name that has ended holds nothing.
+  const auto holds = [&](const auto& entry) {
+    const User& other = entry.second;
+    return other.client.is_exclusive && other.displaced_as.empty() &&
+           other.client.export_name == user.client.export_name;
+  };
   if (!user.client.is_exclusive && !user.client.is_device && std::ranges::any_of(users_, holds)) {
     user.displaced_as = kTaken;
   }
@@ -83,7 +89,8 @@ Sharing::Ticket Sharing::begin(UserId user, const Request& request) {
   if (request.changes_data()) own.newest_at_last_change = UserId{last_user_};
   Use use{user, request};
   for (const auto& [id, other] : users_) {
-    if (id != user && other.displaced_as.empty() && binds(own.client, request, other.client)) {
+    if (id != user && other.displaced_as.empty() &&
+        binds(own.client, request, other.client, id < user)) {
       use.binds.push_back(id);
     }
   }

@@ -7,7 +7,7 @@
 //   ---------------------------------------------------------------------|-----------------------
 //   over TCP, and the other has written, or has left without a goodbye   | it is closed
 //   over TCP, and the other is connected and has only read               | the other is displaced
-//   at the Unix socket, and another program wrote it and is connected    | it is closed
+//   at the Unix socket, and a newer program wrote it and is connected    | it is closed
 //
 // A displaced connection gets an error for every change, so it builds on nothing that has changed
 // under it. To close it would not do: qemu would connect again, and resend. An exclusive connection
@@ -26,6 +26,7 @@ class Sharing {
   enum class UserId : std::uint64_t {};  // Of a connection that may write, in the order of joining.
   enum class Ticket : std::uint64_t { kNone };
   struct Client {
+    std::string export_name;
     std::optional<std::string> program;  // At the Unix socket. None over TCP.
     bool is_exclusive = false;
     bool is_device = false;

@@ -424,9 +424,10 @@ TEST_F(NbdSession, AtTheUnixSocketNoWriteLandsOnThatOfAnotherProgramThatIsConnec
   proxy.exchange(go("vol"));
   connect().exchange(write_request(0, "tool"));
   links_.pop_back();
-  connect().exchange(request(kRead, 0, 3));
+  FakeLink& successor = connect();
+  successor.exchange(request(kRead, 0, 3));
   EXPECT_EQ(proxy.exchange(write_request(0, "one")), simple_reply(0, 0));
-  connect().exchange(write_request(0, "new"));
+  EXPECT_EQ(successor.exchange(write_request(0, "new")), simple_reply(0, 0));
   EXPECT_EQ(proxy.exchange(write_request(0, "old")), "");
   EXPECT_TRUE(volume_.content.starts_with("new"));
 }
@@ -461,6 +462,13 @@ TEST_F(NbdSession, NoReaderAndNoHandshakeEndsAnExclusiveEngine) {
   }
   connect(go("vol@exclusive"));
   EXPECT_EQ(engine.exchange(write_request(0, "two")), simple_reply(0, 0));
+}
+
+TEST_F(NbdSession, AnExclusiveConnectionToAnEndedNameDoesNotHoldTheNext) {
+  catalog_.add("vol@2", kSize);
+  commons_->volume_behind = [](const std::string& name) { return name.substr(0, 3); };
+  connect(go("vol@exclusive")).exchange(write_request(0, "old"));
+  EXPECT_EQ(connect(go("vol@2")).exchange(write_request(0, "new")), simple_reply(0, 0));
 }
 
 TEST_F(NbdSession, ARequestThatGetsNoAnswerEndsItsConnection) {
