@@ -17,6 +17,7 @@ constexpr std::uint64_t kBlock = store::kBlockBytes;
 constexpr std::uint64_t kLeaf = store::kSumsInPage * kBlock;
 const std::string kFile = "/shard/volumes/data";
 const std::string kTree = "/shard/checksums/1";
+const std::string kSpare = "/shard/checksums/spare-1";
 const std::string kDigests = "/shard/checksums/digests-1";
 
 // A store with one volume, on a machine of its own.
@@ -207,7 +208,9 @@ TEST(Comparer, ChecksumsThatBothHaveLostAreNotEqual) {
   Pair pair(kLeaf);
   pair.fill(pattern(1, kLeaf));
   for (Holder* holder : {&pair.ours, &pair.theirs}) {
-    holder->put_in_file(kTree, 0, pattern(2, holder->file(kTree).size()));
+    for (const std::string& path : {kTree, kSpare}) {
+      holder->put_in_file(path, 0, pattern(2, holder->file(path).size()));
+    }
     holder->start();
   }
   EXPECT_THAT(pair.differences(), ElementsAre(Extent{kData, 0, kLeaf}));
