@@ -103,6 +103,8 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 
 - [Attacks on the restore of backups, grafts among trims, and compared clocks](reviews/attacks-on-backups-trims-and-clocks.md)
 - [Attacks on the comparer, the mover and local copies](reviews/attacks-on-comparing-and-moving.md)
+- [Attacks on the doubt of etcd's keys](reviews/attacks-on-etcd-continuity.md)
+- [Attacks on export names and whole requests](reviews/attacks-on-export-names.md)
 - [Attacks on the fixes to recovery](reviews/attacks-on-recovery.md)
 - [Attacks on snapshots, bitmaps and rollbacks](reviews/attacks-on-snapshots.md)
 - [Attacks on widening, read-only names, the scrub and the history](reviews/attacks-on-store-and-history.md)

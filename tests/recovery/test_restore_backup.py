@@ -60,8 +60,8 @@ def test_a_backup_that_is_not_whole_changes_nothing(lab: Lab, backup: Path) -> N
     client = lab.connect("east", "db001.log")
     assert "--yes" in lab.tidemark("restore-backup", backup, site="east", check=False).stderr
 
-    def refusal(folder: Path, **options: object) -> str:
-        refused = restore(lab, folder, **options)
+    def refusal(folder: Path, database: str | None = None) -> str:
+        refused = restore(lab, folder, database=database)
         assert refused.returncode == 1
         return refused.stderr
 
