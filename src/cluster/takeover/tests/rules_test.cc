@@ -97,7 +97,7 @@ Status etcd_brings_back_an_old_seal(Site& site, int victim) {
   site.run_for(notes::kPatienceWithStandby + 1s);
   site.cut_off(victim);
   etcd.roll_back(sealed);
-  return site.expect_stall(victim, "etcd");
+  return site.expect_stall(victim, "members have restarted");
 }
 
 struct Scenario {
