@@ -21,6 +21,15 @@ It holds only while the copy is fed, so a promotion spends it on what the journa
 A first test hung: a snapshot could not be read while a staged commit waited for space, since its reads queued behind that step. That was harmless while the wait ended
 the snapshot. Only a view of the very end of what is staged has to wait now.
 
+## When deleting the snapshot is not enough
+
+`SnapshotOnAFullDisk.ReplicationWaitsUntilItIsDeleted` stayed stalled after the deletion in 1 of 17 seeds. The floor was suspected, wrongly: the appliers waited for room to stage.
+During the wait, one shard's source had [dropped its spool](spool.md), since folding paid. No cut was then common to both shards before the present,
+so 12 MiB of volumes had to be staged in the 7 MiB that the test leaves. An outage ends the same way, and `status` asks for the right amount.
+The test now adds that amount if, and only if, a backlog was folded.
+
+Not folding while the standby says that it is full was not built. It says so whenever its journal is full, so a merely slow standby would lose the gain of folding.
+
 ## Where both cannot hold
 
 At a source, a write must either save what it replaces or end the snapshot. There is no replication to wait in its place, so the write wins.

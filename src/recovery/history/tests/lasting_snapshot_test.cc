@@ -139,6 +139,22 @@ class SnapshotOnAFullDisk : public testing::TestWithParam<std::uint64_t> {
     EXPECT_OK(rig.check_snapshot("kept"));
     EXPECT_THAT(rig.snapshots().find("kept").value().shards_on_one_copy, IsEmpty());
   }
+  void add_the_space_that_is_wanted() {
+    for (const char* node : kStandby) {
+      const auto status = rig.hosts().node(node)->status({});
+      for (const auto& shard : status.shards()) {
+        rig.machine(node).disk().faults().capacity += shard.space_wanted_bytes();
+      }
+    }
+  }
+  // The standby must stage such a backlog whole, which these disks have no room for.
+  bool has_a_folded_backlog() {
+    return std::ranges::any_of(rig.config().nodes_of("east"), [&](const std::string& node) {
+      return std::ranges::any_of(rig.hosts().node(node)->status({}).shards(), [](const auto& one) {
+        return one.backlog_bytes() != 0 && one.spooled_bytes() == 0;
+      });
+    });
+  }
   status::Problems problems() { return rig.fresh_status("west").problems; }
 
   Rig rig{GetParam(), simulator::Shape{.shards = 2, .data_bytes = 6 * kMiB}};
@@ -152,6 +168,12 @@ TEST_P(SnapshotOnAFullDisk, ReplicationWaitsUntilItIsDeleted) {
   EXPECT_THAT(problems(), Contains(HasSubstr("delete snapshot kept")));
   expect_kept();
   ASSERT_OK(rig.remove("kept"));
+  if (has_a_folded_backlog()) {
+    rig.traffic().stop();
+    rig.run_for(15s);
+    EXPECT_THAT(problems(), Not(Contains(HasSubstr("snapshot"))));
+    add_the_space_that_is_wanted();
+  }
   EXPECT_OK(rig.catch_up(60s));
   EXPECT_THAT(problems(), Not(Contains(HasSubstr("snapshot"))));
 }
@@ -162,12 +184,7 @@ TEST_P(SnapshotOnAFullDisk, ReplicationGoesOnWithTheSpaceThatTheStatusAsksFor) {
   for (int round = 0; round < 2; ++round) {
     rig.run_for(15s);
     expect_kept();
-    for (const char* node : kStandby) {
-      const auto status = rig.hosts().node(node)->status({});
-      for (const auto& shard : status.shards()) {
-        rig.machine(node).disk().faults().capacity += shard.space_wanted_bytes();
-      }
-    }
+    add_the_space_that_is_wanted();
   }
   EXPECT_OK(rig.catch_up(60s));
   expect_kept();

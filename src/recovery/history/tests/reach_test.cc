@@ -98,11 +98,13 @@ TEST(Reach, ANewShardHidesNoPointOfALargeGroup) {
 TEST(Reach, IsReportedAndASoundHistoryHasNoProblem) {
   Rig rig(1, three_hosts(8s));
   ASSERT_OK(rig.start(simulator::kLight));
+  const Nanos began = rig.world().now();
   for (int second = 0; second < 60; ++second) {
     rig.run_for(1s);
     ASSERT_THAT(rig.outlook().history.value().problems, IsEmpty());
   }
-  EXPECT_NEAR(to_seconds(rig.outlook().history.value().reach.value()), 60, 5);
+  const Nanos passed = rig.world().now() - began;  // The questions have taken time too.
+  EXPECT_NEAR(to_seconds(rig.outlook().history.value().reach.value()), to_seconds(passed), 2);
 }
 
 TEST(Reach, AFloodOfOneShardIsAProblemAndCostsTheOthersNoPoint) {
@@ -136,9 +138,11 @@ TEST(Reach, WithAFarHostEachTurnInWhichTheWholeImageStopsHasAPoint) {
   std::map<std::uint64_t, Nanos> stood;
   for (Nanos passed{}; whole_images.size() < 3; passed += 8ms) {
     ASSERT_LT(passed, 2min);
-    // A host with no requests would be part of every cut, however far it is.
+    // A host with no requests would be part of every cut, however far it is. Reads alone are
+    // answered only once in a round trip, at a receipt. Each write brings a receipt of its own.
     simulator::Client& client = rig.traffic().client("east", fmt::format("s{}", far));
-    if (client.is_ready()) client.read({0, 0, 512});
+    client.read({0, 0, 512});
+    client.write({0, 4 * kKiB, 512}, false);
     rig.run_for(8ms);
     const wire::Whole whole = rig.hosts().node("west-0")->status({}).record().members().whole();
     // One that gives way at once is no stop: the host then takes part in the next turn's cut.
