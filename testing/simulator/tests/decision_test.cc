@@ -192,10 +192,12 @@ TEST_F(InterruptedSwitchover, DoesNotBindAPromotionAfterLaterCommits) {
 TEST_F(InterruptedSwitchover, IsNotCancelledOnARecordThatCannotBeRead) {
   fake::Etcd& etcd = cluster.world().etcd("west");
   auto damaged = etcd.snapshot();
-  damaged.entries.at(site::kRecordKey).value = "\xff";
+  // At a revision of its own, as a promotion's would be. The leader knows what the last one held.
+  damaged.entries.at(site::kRecordKey) = {"\xff", env::Revision{++damaged.revision}};
   etcd.roll_back(damaged);
   EXPECT_THAT(error_of(cancel()), HasSubstr("may have been promoted"));
   EXPECT_FALSE(cluster.fresh_status("east").is_serving);
+  EXPECT_EQ(etcd.get(site::kRecordKey).value, "\xff");
 }
 
 TEST(Switchover, ThatCannotBeCalledOffSaysWhyItFailed) {
