@@ -23,3 +23,13 @@ Such a plan no longer counts: `FailingLocalCopies.AreAllPassedOver`.
 
 **The wait of 30 s** shows in `TheRestoreOfADetachedShardAwaitsNoCut`, where the stand-in cannot ship. It was not shortened: where it could, it brought the detached shard back into the cuts
 with its last writes. So a shard's being detached does not show that the wait is in vain.
+
+## The same at a void seal
+
+**How it showed.** `Lossless.GivesWayToANewPlanIfSomeoneKnowsOfLaterWrites` ended with "still moving" once other changes had shifted its timing.
+
+**Cause.** A restore that meets someone who knows of later writes takes the seal for void, and plans again. The stand-in still completes cuts, but the shard no longer counted as ending at its seal,
+so only the described cut would do. Each pin waited for a commit, and the pause and inquiry that followed took one idle period. So all five tries fell between a commit and its storing.
+
+**Fix.** A later cut will do for such a shard too. As writes may follow a void seal, its copy must still be at the same position, and at the same cut as the others.
+More tries, or a random pause, would only have made it rarer. `LaterCut.OfAShardWithAVoidSeal…` has both conditions.

@@ -7,6 +7,7 @@
 namespace tidemark::restore {
 namespace {
 
+using Differencer = google::protobuf::util::MessageDifferencer;
 using history::proto::Reply;
 using history::proto::State;
 
@@ -28,9 +29,12 @@ State volumes_in(const State& state) {
 bool has_planned_volumes(const ShardPlan& plan, const Reply& view) {
   const State& state = plan.is_second_copy ? view.state().second_copy() : view.state();
   const std::uint64_t cut = view.pinned().cut().number();
+  // Writes may follow a void seal.
+  if (plan.is_final && !Differencer::Equals(plan.described.image_source(), state.image_source())) {
+    return false;
+  }
   return plan.described.image_cut().number() <= cut && cut <= state.image_cut().number() &&
-         google::protobuf::util::MessageDifferencer::Equals(volumes_in(plan.described),
-                                                            volumes_in(state));
+         Differencer::Equals(volumes_in(plan.described), volumes_in(state));
 }
 
 }  // namespace
@@ -42,7 +46,7 @@ std::optional<wire::CutName> later_cut(const wire::CutName& planned, std::span<c
     for (const Reply& view : views) {
       const wire::CutName& cut = view.pinned().cut();
       if (cut.number() < planned.number() || !has_planned_volumes(plan, view)) return std::nullopt;
-      if (plan.is_final) continue;
+      if (plan.is_final && !plan.key.shard_key.is_void()) continue;
       if (common && wire::cut_of(*common) != wire::cut_of(cut)) return std::nullopt;
       common = cut;
     }

@@ -293,14 +293,18 @@ void judge_loss(ShardPlan& plan, const ShardFacts& facts) {
     plan.goes_on_at = ship::beyond_lost_writes(plan.received);
     return;
   }
+  const bool ends_at_the_seal = plan.has_image() &&
+                                held.incarnation() == shard_key.durable().incarnation() &&
+                                held.lsn() == shard_key.end();
   if (shard_key.epoch() != plan.epoch || shard_key.is_void() ||
       shard_key.state() == ShardKey::ALONE || wire::is_later(plan.owner, shard_key.owner())) {
     plan.loses_because = "no takeover saved its last writes";
+    // A stand-in may go on completing cuts at a seal that has proved worthless.
+    plan.is_final = shard_key.is_void() && mirror::is_sealed(shard_key) && ends_at_the_seal;
   } else if (!mirror::is_sealed(shard_key)) {
     plan.loses_because = "its neighbours have not handed over its last writes";
     plan.may_get_better = true;
-  } else if (!plan.has_image() || held.incarnation() != shard_key.durable().incarnation() ||
-             held.lsn() != shard_key.end()) {
+  } else if (!ends_at_the_seal) {
     plan.loses_because = "its last writes were saved, but no committed cut holds them so far";
     if (facts.awaits_confirm) {
       plan.loses_because += fmt::format(". They can be kept: {} first", takeover::kAdviceToConfirm);

@@ -103,5 +103,16 @@ TEST_F(LaterCut, IsTheSameForAllButShardsThatEndAtTheirSeals) {
   EXPECT_EQ(taken({{plan, {view(12, 13)}}, {lost, {view(13, 13)}}}), 12);
 }
 
+TEST_F(LaterCut, OfAShardWithAVoidSealIsTheCommonOneAndHoldsNoFurtherWrite) {
+  ShardPlan lost = plan;
+  lost.is_lost = lost.is_final = true;
+  lost.key.shard_key.set_is_void(true);
+  EXPECT_EQ(taken({{plan, {view(12, 13)}}, {lost, {view(12, 13)}}}), 12);
+  EXPECT_EQ(taken({{plan, {view(13, 13)}}, {lost, {view(12, 12)}}}), 0);
+  history::proto::Reply written = view(12, 12);
+  written.mutable_state()->mutable_image_source()->set_lsn(1);
+  EXPECT_EQ(taken({{lost, {written}}}), 0);
+}
+
 }  // namespace
 }  // namespace tidemark::restore
