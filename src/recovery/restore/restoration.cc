@@ -158,12 +158,14 @@ Status Restoration::on_facts(Facts facts) {
 bool Restoration::is_worth_waiting(const Plan& plan, const Facts& facts) {
   std::uint64_t delivered = 0;
   Nanos patience = kTakeoverPatience;
+  bool may_ship = false;
   for (const ShardPlan& shard : plan.shards) {
     if (shard.is_lost) delivered += shard.cut_position.lsn() + std::to_underlying(shard.received);
     if (shard.may_get_better && shard.has_image() &&
         shard.key.shard_key.state() == mirror::ShardKey::SEALED &&
         shard.cut_position.lsn() < shard.key.shard_key.end()) {
       patience = kTailPatience;
+      may_ship |= !facts.at(shard.shard).awaits_confirm;
     }
   }
   if (std::ranges::none_of(plan.shards, &ShardPlan::may_get_better)) return false;
@@ -171,7 +173,7 @@ bool Restoration::is_worth_waiting(const Plan& plan, const Facts& facts) {
   // The cut that holds the tail also needs what the other shards had written by then.
   std::uint64_t backlog = 0;
   for (const auto& [name, shard] : facts) backlog += shard.backlog_bytes;
-  const bool is_draining = patience == kTailPatience && backlog < least_backlog_;
+  const bool is_draining = may_ship && backlog < least_backlog_;
   if (is_draining) least_backlog_ = backlog;
   if (std::exchange(delivered_, delivered) != delivered || is_draining) {
     patient_until_ = env_.clock.steady() + patience;

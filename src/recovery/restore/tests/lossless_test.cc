@@ -73,11 +73,11 @@ TEST(Lossless, WaitsForATailThatCrossesSlowly) {
   EXPECT_EQ(rig.plan().shards.front().loses_because, "");
 }
 
-TEST(Lossless, APlanNamesTheWordThatWouldShipTheSavedWrites) {
-  Rig rig(1, Mirrors::kOn);
+// The last writes of s1 are saved, but its stand-in waits for `confirm --trust-etcd`.
+Status lose_a_disk_and_restart_the_site(Rig& rig) {
   simulator::Cluster& cluster = rig.cluster();
-  ASSERT_OK(start_mirrored(rig));
-  ASSERT_OK(cluster.catch_up());
+  TRY(start_mirrored(rig));
+  TRY(cluster.catch_up());
   cluster.network().partition("east", "west");
   cluster.traffic().client("east", "s1.data").write({0, 70'000, 100}, true);
   rig.run_for(1s);
@@ -88,6 +88,25 @@ TEST(Lossless, APlanNamesTheWordThatWouldShipTheSavedWrites) {
   cluster.network().heal_all();
   rig.hosts().start_the_dead();
   rig.run_for(5s);
+  return {};
+}
+
+TEST(Lossless, AnotherShardsBacklogDoesNotProlongTheWaitForAStandInThatCannotShip) {
+  Rig rig(1, Mirrors::kOn);
+  simulator::Cluster& cluster = rig.cluster();
+  ASSERT_OK(lose_a_disk_and_restart_the_site(rig));
+  cluster.network().between_sites().bytes_per_second = 20 * kKiB;
+  cluster.traffic().burst(cluster.traffic().client("east", "s0"), 400 * kKiB);
+  rig.run_for(1s);
+  rig.begin(false);
+  rig.run_for(35s);
+  EXPECT_FALSE(rig.is_busy());
+}
+
+TEST(Lossless, APlanNamesTheWordThatWouldShipTheSavedWrites) {
+  Rig rig(1, Mirrors::kOn);
+  simulator::Cluster& cluster = rig.cluster();
+  ASSERT_OK(lose_a_disk_and_restart_the_site(rig));
   rig.begin(false);
   rig.run_for(40s);
   EXPECT_FALSE(rig.await_outcome());
