@@ -42,6 +42,24 @@ Status await_every_part(Mayhem& m, const std::string& site) {
                        [&] { return std::ranges::all_of(parts, is_settled); });
 }
 
+// A node that waits for a config says to restart it with the file that it last ran on.
+Status await_promotable(Cluster& cluster, const std::string& site, bool has_an_image) {
+  auto await = [&] {
+    return cluster.await(
+        "a promotable standby", [&] { return cluster.fresh_status(site).is_promotable; },
+        has_an_image ? 30s : 1s);
+  };
+  Status is_promotable = await();
+  if (is_promotable || !has_an_image) return is_promotable;
+  bool has_restarted = false;
+  for (const std::string& node : cluster.config().nodes_of(site)) {
+    if (!cluster.machine(node).is_running() || cluster.hosts().host(node) != nullptr) continue;
+    cluster.hosts().start(node);
+    has_restarted = true;
+  }
+  return has_restarted ? await() : is_promotable;
+}
+
 }  // namespace
 
 Status survive_a_disaster(Mayhem& m) {
@@ -57,9 +75,7 @@ Status survive_a_disaster(Mayhem& m) {
                     !(m.rolled_back_etcds.contains(site) || m.restarted_etcds.contains(site));
   }
   Console& console = cluster.console(site);
-  const Status is_promotable = cluster.await(
-      "a promotable standby", [&] { return cluster.fresh_status(site).is_promotable; },
-      has_an_image ? 30s : 1s);
+  const Status is_promotable = await_promotable(cluster, site, has_an_image);
   if (has_an_image) TRY(is_promotable);
   // It has not heard that it was deposed, and would take the command for a word that it was not.
   if (console.status().epoch.number() < cluster.oracle().epoch().number())

@@ -144,11 +144,14 @@ node::Node* Hosts::node(const std::string& name) const {
   return running == nullptr ? nullptr : &running->node();
 }
 
-// Until the group has accepted a config, a node refuses to start on a file with other volumes.
+// Until the group has accepted a config, a node refuses to start on a file with other volumes. So
+// it does if only a site that is gone for good has that config.
 const config::Document& Hosts::file_on(const std::string& name) const {
   if (const config::Document* own = hosts_.at(name).own_file) return *own;
   const bool has_accepted = std::ranges::any_of(config().sites, [&](const auto& site) {
-    return !world_.etcd(site.first).get(group::kKey).value.empty();
+    auto is_retired = [this](const std::string& one) { return hosts_.at(one).is_retired; };
+    return !world_.etcd(site.first).get(group::kKey).value.empty() &&
+           !std::ranges::all_of(machines_of(site.first), is_retired);
   });
   auto is_there = [&](const File& file) { return file.document.config.nodes.contains(name); };
   return has_accepted && is_there(files_.back()) ? files_.back().document
