@@ -14,5 +14,9 @@ Counting across a restart by the boot id: a container can have the same id and a
 **Cost.** A snapshot lasts longer by the time that both copies were down, and by up to 10 minutes for each restart of both. One from an earlier release starts its count at the upgrade.
 The list is written every 10 minutes while any snapshot has a `--keep`, and more often if that is short.
 
-**Tests.** `LastingSnapshot.OutlastsClocksThatStayAheadAndEndsInItsTime`, `…OutlastsTheCorrectionOfClocksThatWereBehind`, `…ACopyThatWasAwayLearnsItsAge`.
+**A second route.** Points of an earlier epoch expired by the wall clock alone, since a promoted site gets no later cuts. They now also need a lower bound on their age:
+how long this run has held the point or a later one, plus the cuts' time between the two. That count is not stored, as a layer's header is written only once.
+So each restart lets them last up to one window longer, within `history.size`.
+
+**Tests.** `Reach.APointOfAnEarlierEpochOutlastsClocksThatStayAheadAndEndsInItsTime`, `LastingSnapshot.OutlastsClocksThatStayAheadAndEndsInItsTime`, `…OutlastsTheCorrectionOfClocksThatWereBehind`, `…ACopyThatWasAwayLearnsItsAge`.
 Every other snapshot of a random run has a `--keep` that the steps of its clocks pass.

@@ -73,7 +73,7 @@ Window::Window(env::Env env, Past& past, env::Worker& cleaner, const config::His
       if (copy_.has_changed_unseen(volume)) terms.volumes.erase(volume_id(volume.name()));
     }
     if (undo::Held hold = log_.hold_again(span->first(), std::move(terms))) {
-      steps_.push_back({header.point(), header.volumes(), std::move(hold)});
+      steps_.push_back({header.point(), header.volumes(), std::move(hold), {}, env.clock.boot()});
     }
   }
   for (const RegainedPoint& one : regained) take_up(one);
@@ -271,16 +271,7 @@ void Window::expire() {
   }
   if (pledged_until_ || env_.clock.steady() < reserved_until_) return;
   while (steps_.size() > 1 && is_past_window(1)) drop_oldest();
-  // No later cut tells the age of these.
-  for (Step& step : steps_) {
-    if (step.point.epoch() >= epoch_) break;
-    if (step.overdue.check(env_.clock, step.point.unix_ms(),
-                           settings_.window + longest_gap(settings_))) {
-      note_given_up(step);
-      log_.release(std::exchange(step.hold, nullptr));
-    }
-  }
-  std::erase_if(steps_, [](const Step& step) { return !step.hold; });
+  expire_earlier_epochs();
   while (steps_.size() > kMaxSteps) {
     note_loss("it has too many points");
     drop_oldest();
@@ -291,6 +282,27 @@ void Window::expire() {
   shrink_to(limit, costs(),
             fmt::format("more was overwritten than history.size ({}) holds",
                         config::format_size(settings_.size)));
+}
+
+// No later cut may come to tell their age, and a wall clock can be wrong for good. So the time must
+// also have been seen to pass.
+void Window::expire_earlier_epochs() {
+  if (steps_.empty() || steps_[0].point.epoch() >= epoch_) return;
+  std::vector<Nanos> least_ages(steps_.size());
+  for (std::size_t at = steps_.size(); at-- > 0;) {
+    const Nanos by_next = at + 1 < steps_.size() ? least_ages[at + 1] + time_before(at + 1) : 0ns;
+    least_ages[at] = std::max(by_next, env_.clock.boot() - steps_[at].held_since);
+  }
+  for (std::size_t at = 0; at < steps_.size() && steps_[at].point.epoch() < epoch_; ++at) {
+    Step& step = steps_[at];
+    if (step.overdue.check(env_.clock, step.point.unix_ms(),
+                           settings_.window + longest_gap(settings_)) &&
+        least_ages[at] >= settings_.window) {
+      note_given_up(step);
+      log_.release(std::exchange(step.hold, nullptr));
+    }
+  }
+  std::erase_if(steps_, [](const Step& step) { return !step.hold; });
 }
 
 void Window::drop_oldest() {

@@ -39,6 +39,7 @@ class Window {
     undo::PastVolumes volumes;  // That were whole then.
     undo::Held hold;            // Of the volumes that can still go back to it.
     Overdue overdue;
+    Nanos held_since{};  // In this run, by Clock::boot().
   };
 
   struct Copy {
@@ -99,6 +100,7 @@ class Window {
   bool end_pledge_if_due();                   // False if one still stands.
   Nanos time_before(std::size_t step) const;  // Since the step before, by the source's clock.
   bool is_past_window(std::size_t step) const;
+  void expire_earlier_epochs();
   std::size_t first_whole_step() const;
   void note_loss(const std::string& reason);
   std::vector<StepCost> costs() const;

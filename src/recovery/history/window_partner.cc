@@ -62,6 +62,7 @@ void Window::take_up(const RegainedPoint& regained) {
 }
 
 void Window::insert(Step step) {
+  step.held_since = env_.clock.boot();
   const auto place = std::ranges::lower_bound(steps_, order_of(step), {}, order_of);
   if (place == steps_.end() || order_of(*place) != order_of(step)) {
     steps_.insert(place, std::move(step));

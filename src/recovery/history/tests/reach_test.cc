@@ -51,6 +51,20 @@ TEST(Reach, APointThatWasDatedInTheFutureStillExpires) {
   EXPECT_LE(rig.inspect().points.size(), 9);
 }
 
+TEST(Reach, APointOfAnEarlierEpochOutlastsClocksThatStayAheadAndEndsInItsTime) {
+  Rig rig(1, with_history(20s));
+  ASSERT_OK(rig.start(simulator::kLight));
+  rig.run_for(3s);
+  ASSERT_OK(rig.promote("west"));
+  const std::size_t points = rig.inspect().points.size();
+  ASSERT_GT(points, 1);
+  for (const char* node : {"west-0", "west-1"}) rig.machine(node).clock().step_wall(2h);
+  rig.run_for(5s);
+  EXPECT_EQ(rig.inspect().points.size(), points);
+  rig.run_for(20s);
+  EXPECT_THAT(rig.inspect().points, IsEmpty());
+}
+
 TEST(Reach, APointKeepsTheShardsOfAGroupOfAnySize) {
   fake::Disk disk;
   ASSERT_OK(disk.make_folders("/history"));
