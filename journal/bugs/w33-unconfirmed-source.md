@@ -82,6 +82,10 @@ After a refill, no node speaks for another until commits have gone on for 2 s.
 **Cost.** `confirm` is needed if the source restarts as a whole before it has reached a new standby disk, where etcd is empty or refilled too, and no shard has only older disks.
 Before the first commit, etcd counts as empty, and after most of its members have restarted it counts as refilled.
 
+A disk that was never replaced counts as new too, if its node restarts while it holds no shard (seed 99000801) or can open none (seed 99000882 `--with moves`).
+That is not mended. A stopped shard may open later in the same run and be lent an image, so the file cannot be left out; and a mark that outlived the shards' folders would vouch for an emptied disk.
+The source refuses and names `confirm`, which the simulated operator now gives: `Confirmation.IsTheWayOnOnceANode…`.
+
 **What is left.** An *old* disk beside an emptied etcd looks like one that was only down. So does an empty one beside an etcd that missed a promotion without etcd, and never stopped.
 If the source's own etcd is emptied as well, it takes the group for new.
 

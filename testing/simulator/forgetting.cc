@@ -10,6 +10,17 @@
 #include "wire/record.h"
 
 namespace tidemark::simulator {
+namespace {
+
+// A disk also counts as new if its node has restarted with no shard, or could not read any.
+bool has_a_disk_that_seemed_empty(Cluster& cluster, const std::string& site) {
+  return std::ranges::any_of(cluster.config().nodes_of(site), [&](const std::string& name) {
+    const std::string mark = cluster.config().nodes.at(name).data_dir + "/new-disk";
+    return cluster.hosts().starts(name) > 1 && cluster.machine(name).disk().peek(mark) != nullptr;
+  });
+}
+
+}  // namespace
 
 bool has_forgotten_the_epoch(Cluster& cluster) {
   const std::uint64_t epoch = cluster.oracle().epoch().number();
@@ -39,8 +50,8 @@ void confirm_beside_an_emptied_site(Mayhem& m, const wire::Epoch& epoch,
                                  !m.restarted_etcds.contains(standby) &&
                                  oracle.committed_cut() != 0;
   if (!shard.problem().contains("to confirm that it has not been promoted") ||
-      epoch.number() != oracle.epoch().number() || !m.has_harmed_disk(standby) ||
-      has_etcd_the_past) {
+      epoch.number() != oracle.epoch().number() || has_etcd_the_past ||
+      !(m.has_harmed_disk(standby) || has_a_disk_that_seemed_empty(m.cluster, standby))) {
     return;
   }
   m.chores.begin([site = epoch.source_site()](Chore& chore) {

@@ -239,6 +239,22 @@ TEST(Confirmation, ANodeOfTheFirstSourceIsAWitnessThoughItHasNeverHadData) {
   EXPECT_TRUE(group.ever_serves("west"));
 }
 
+TEST(Confirmation, IsTheWayOnOnceANodeThatHasNeverHadDataHasRestarted) {
+  Group group(1, Shape{.east_nodes = 2, .west_nodes = 1, .shards = 1});
+  ASSERT_OK(group.start_and_rest());
+  ASSERT_OK(group.promote("west"));
+  group.run_for(2s);
+  cut_power(group, "west");
+  group.hosts().start("east-1");
+  ASSERT_OK(group.rejoin("east"));
+  group.world().etcd("east").wipe();
+  group.run_for(5s);
+  group.hosts().start("west-0");
+  EXPECT_FALSE(group.ever_serves("west"));
+  ASSERT_OK(group.confirm("west"));
+  EXPECT_TRUE(group.ever_serves("west"));
+}
+
 TEST(Confirmation, NoOneDeadStandbyNodeKeepsTheSourceWaiting) {
   for (const int nodes : {2, 3, 12}) {
     for (const char* dead : {"west-0", "west-1"}) {
