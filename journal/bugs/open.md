@@ -10,7 +10,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | N177 | By reading: a volume that is [added to a shard which commits leave out](../decisions/config-of-a-cut.md) does not hold the standby to that config. If the source is lost before the standby has it, the rest of that database passes for whole. | None yet |
 | N149 | Where clients write, as on a promoted site, [a full disk](full-disk-ends-a-snapshot.md) still ends the oldest named snapshot on that copy, since writes may not wait for it. | None: it is the chosen trade |
-| N148 | Points of an earlier epoch still expire by [the wall clock](wrong-clock-ends-a-snapshot.md) alone. | None yet |
 | K26 | Under a plain name, [a dead client's delayed write](../decisions/who-may-write.md) can still land through a proxy, if its successor is behind one too, has only read or has left. The node cannot tell, and `@exclusive` ends it. | None: no fix can exist |
 | K16 | [Another group's folder](shard-of-another-group-is-promoted.md) passes if nobody who answers contradicts it: one from before the upgrade, or a promoted trial's beside an empty etcd. | None yet |
 | K10 | A site's only machine, or a host that was told `confirm`, [answers unnoted](../decisions/receipts.md), so a reset to a disk snapshot loses its writes. A site's only node can lose 3 s. | None: no fix can exist |
@@ -40,6 +39,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | K31 | [Any node's key](k31-any-nodes-key-writes-etcd.md) can write its site's etcd: stall or falsify commits, cause a handover, or cancel a switchover. | `test_a_nodes_key_cannot_delete_its_sites_records` |
 | K30 | [The key of marks](one-file-of-mark-keys.md#what-is-left-of-k30) follows from `ca.crt` in a group that ran format 2, or has a node with no `marks.secret`. Crafted content then makes a write fail. | `test_a_group_that_had_no_secret_takes_any_write` |
+| K32 | A node that has no config yet, or an empty disk, still believes [an unsigned epoch](e01-a-nodes-key-began-an-epoch.md). | None yet |
 | N170 | Backups need a port on which anyone can read every snapshot, and write to live volumes after a switchover. | None yet |
 | N171 | No key can be revoked. | None yet |
 | K33 | A reader under a volume's plain name that is killed [ends a TCP engine](../decisions/who-may-write.md) which then overwrites what it read. `@exclusive` ends that. | None yet |
@@ -65,6 +65,8 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K44 | A node's crash within [the freeze of a growth](growth-hangs-the-mapper.md) gives that kernel device errors instead of a pause. | `test_a_device_waits_through_a_crash_as_it_grows` |
 | K43 | A node that 0.1.0 started on an empty disk, and that was stopped at once, [waits for the file that its log names](upgrade-with-a-lost-disk.md) after the upgrade, and is not called lost. | `test_a_disk_that_was_lost_just_before_the_upgrade_is_called_lost` |
 | K42 | [Sixty hosts that start on four cores](g08-redial-storm.md) take over 2 min. | `test_sixty_hosts_start_on_four_cores` |
+| N178 | A switchover to a standby that [waits for disk space](../reviews/attacks-on-full-disks-and-upgrades.md) stops all writes for 20 s, and is called off. It looks only at the state, which is `streaming` until a journal is full. | None yet |
+| N179 | A source that restarts as a whole can [need `confirm`](w33-unconfirmed-source.md) for no reason, if the standby's etcd has just restarted and one of its nodes holds no shard. | None yet |
 | N158 | One host that is left behind bars every handover and move. | None yet |
 | N160 | A busy mirrored host that dies in a backlog is left behind, so a disaster forces a choice of images. | None yet |
 | N166 | On large, cold volumes a source's writes stop for 6 to 13 s above 13,000 pages a second, and for up to 40 s on a busy disk. | None yet |
@@ -125,5 +127,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K68 | `test_move.py` runs on an ext4 whose device is in memory, since 4 of 6 runs failed on a disk that other labs stalled. |
 | K72 | [Looser than they were](../reviews/changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. No test shows that `Ownership::pester` catches a real stale owner. |
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
+| K75 | Looser than they were: the simulator skips its check of a disaster beside a standby node that cannot run and an etcd that has restarted, and its check of recovery if everything has forgotten the last promotion. No test has a slow unmirrored host that asks its peers for receipts, or shows that a repair mends a point. `restore-backup` and freezes are in no random run. etcd 3.5 was not tried. |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached took 53 min, against a goal of 45. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |

@@ -87,7 +87,8 @@ def test_it_ships_the_changelog_and_every_page_that_a_unit_names(package):
 def test_the_manual_links_only_to_what_it_ships(package, tmp_path):
     run("dpkg-deb", "--extract", package, tmp_path)
     doc = tmp_path / "usr/share/doc/tidemark"
-    links = [page.parent / link for page in (*doc.glob("*.md"), *doc.glob("docs/*.md"))
+    links = [(page.parent / link).resolve()
+             for page in (*doc.glob("*.md"), *doc.glob("docs/*.md"))
              for link in re.findall(r"\]\(([\w./-]+)[#)]", page.read_text())]
     assert doc / "journal/bugs/open.md" in links
     assert [link for link in links if not link.exists()] == []
