@@ -431,10 +431,15 @@ void ConfigKeeper::on_replies(const Replies& replies) {
   }
   if (follower_.standing().leads) {
     consult_etcd(unlike.empty() && running == config_.nodes.size());
-  } else if (!is_in_etcd_ && is_accepted(edition_.version()) && predates_the_promotion(edition_)) {
-    consult_etcd(false);  // It may have been the only node to get it in time.
-  } else if (replies.empty() && is_source() && rule_holds("a-cut-off-node-asks-etcd")) {
-    consult_etcd(false);  // Its shards may be answering on etcd's receipts.
+    return;
+  }
+  // It may have been the only node to get it in time.
+  const bool may_hold_it_alone =
+      !is_in_etcd_ && is_accepted(edition_.version()) && predates_the_promotion(edition_);
+  // If it is cut off, its shards may be answering on etcd's receipts.
+  if (may_hold_it_alone ||
+      (replies.empty() && is_source() && rule_holds("a-cut-off-node-asks-etcd"))) {
+    consult_etcd(false);
   }
 }
 
