@@ -45,6 +45,14 @@ bool is_long_before(const wire::CutName& cut, const wire::CutName& later) {
   return cut.term() == later.term() && Nanos{later.time_ns() - cut.time_ns()} > kLongestCommitGap;
 }
 
+// The copy may lack that point. If no other of its term tells, the latest epoch ends the least.
+std::uint64_t epoch_gone_back_to(const wire::Epoch& now, const std::vector<proto::Point>& points) {
+  for (const proto::Point& point : points) {
+    if (point.cut().term() == now.back_to().term()) return point.epoch();
+  }
+  return now.number() - 1;
+}
+
 }  // namespace
 
 HistoryService::HistoryService(env::Env env, store::Store& store, const config::Config& config,
@@ -154,6 +162,14 @@ Status HistoryService::follow(ship::Inbox& inbox, const ship::Vitals& vitals, bo
     first_commit_.reset();
     window_->enter_epoch(epoch);
     if (!image || image->cut().name().number() == 0) window_->end_pledge();
+  }
+  // One that could not go back was rebuilt, and the owner would regain from it what was discarded.
+  if (const wire::Epoch& now = record.epoch();
+      is_second_copy && now.has_back_to() && wire::began_with(now, shard_)) {
+    const std::pair last(epoch_gone_back_to(now, window_->points()), now.back_to().number());
+    end_undone([&](const proto::Point& point, VolumeId) {
+      return point.epoch() < now.number() && undo::order_of(point) > last;
+    });
   }
   inbox_ = &inbox;
   vitals_ = &vitals;

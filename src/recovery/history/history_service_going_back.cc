@@ -167,7 +167,10 @@ void HistoryService::rewrite(std::function<Status(store::Image&)> work, Callback
         // Also after a failure: an operator may take the volumes as they are.
         if (Status synced = image.sync(); !synced) *outcome = std::move(synced);
       },
-      role_.guard([outcome, done = std::move(done)]() mutable { done(*outcome); }));
+      role_.guard([this, outcome, done = std::move(done)]() mutable {
+        window_->when_stored(
+            role_.guard([outcome, done = std::move(done)]() mutable { done(*outcome); }));
+      }));
 }
 
 }  // namespace tidemark::history

@@ -388,6 +388,12 @@ void Window::end_those(undo::IsUndone is_undone) {
   evict([&](std::size_t step, const config::Volume& volume) {
     return is_undone(steps_[step].point, volume_id(volume.name));
   });
+  is_storing_ = false;  // What is under way is out of date.
+  store_regained();
+}
+
+void Window::when_stored(Callback<> then) {
+  is_storing_ ? cleaner_.run([] {}, lifetime_.guard(std::move(then))) : then();
 }
 
 void Window::evict(absl::FunctionRef<bool(std::size_t step, const config::Volume&)> goes) {

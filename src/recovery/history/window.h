@@ -82,6 +82,7 @@ class Window {
   void give_up(std::uint64_t bytes, const std::set<std::string>& spared, const std::string& reason);
   void give_up_database_of(VolumeId volume, const std::string& reason);
   void end_those(undo::IsUndone is_undone);
+  void when_stored(Callback<> then);  // The list of regained points, as end_those() left it.
 
   // --- Keeping level with the site's other copy. `theirs` is as that lists it.
   bool takes_points() const;

@@ -116,6 +116,33 @@ TEST_P(RegainedPoints, OneIsPromotedAndTheEarlierOnesStayRight) {
   EXPECT_OK(rig.check_every_point());
 }
 
+TEST_P(RegainedPoints, NoneThatAPromotionUndidComesBackFromACopyThatCouldNotGoBack) {
+  ASSERT_OK(rig.create({"early"}));
+  rig.machine("west-0").kill();
+  rig.run_for(12s);
+  const proto::Point point = points_on("west-1").end()[-2];
+  rig.machine("west-1").kill();
+  rig.hosts().start("west-0");
+  rig.run_for(20s);
+  ASSERT_OK(rig.create({"later"}));
+  ASSERT_THAT(cuts_on("west-0"), testing::Not(testing::Contains(point.cut().number())));
+  ASSERT_GT(cuts_on("west-0").back(), point.cut().number());
+  rig.machine("west-0").kill();
+  rig.hosts().start("west-1");
+  rig.run_for(20s);
+  ASSERT_OK(rig.reserve(point));
+  rig.machine("east-0").kill();
+  ASSERT_OK(rig.promote_at(point.cut()));
+  rig.hosts().start("west-0");
+  rig.world().run_for(15s);
+  restart("west-0");
+  for (const char* node : {"west-0", "west-1"}) {
+    EXPECT_THAT(cuts_on(node), testing::Each(testing::Le(point.cut().number()))) << node;
+  }
+  EXPECT_FALSE(rig.snapshots().find("later"));
+  EXPECT_OK(rig.check_snapshot("early"));
+}
+
 TEST_P(RegainedPoints, APromotedSitesSecondCopyGetsThemToo) {
   rig.machine("east-0").kill();
   ASSERT_OK(rig.promote("west"));
