@@ -33,7 +33,8 @@ def ask(lab: Lab, identity: Path | None, request: bytes = b"", service: bytes = 
     if identity:
         context.load_cert_chain(f"{identity}.crt", f"{identity}.key")
     hello = (b"\x0a" + bytes([len(service)]) + service + b"\x11" + os.urandom(8)
-             + b"\x28\x80\x80\x80\x80\x80\x01")  # A silence limit of 34 s.
+             + b"\x28\x80\x80\x80\x80\x80\x01"  # A silence limit of 34 s.
+             + b"\x38\x04")  # Generation 4.
     node = lab.members()["west-0"]
     with context.wrap_socket(socket.create_connection((node["address"], node["port"]))) as peer:
         peer.sendall(PREAMBLE + FRAME.pack(HELLO, 0, len(hello), 0) + hello

@@ -41,6 +41,7 @@ def test_disks_without_a_config_refuse_another_first_source(lab):
         stored.unlink()
     lab.config.write_text(
         lab.config.read_text().replace('first_source = "east"', 'first_source = "west"'))
+    (lab.dir / "data/west-0/trust-this-folder").touch()  # Nobody is up to vouch for it.
     lab.start("west-0")
     wait_until(lambda: "first_source is east" in lab.log("west-0"), "the refusal")
 

@@ -3,6 +3,7 @@
 NEEDS = {
     # They assert a time or that no node is sick, or their load keeps several cores busy.
     "own_cores": (
+        "tests/config/test_members.py::test_a_detached_host_joins_again_under_load",
         "tests/disks/test_disks.py::test_full_disk_is_reported",
         "tests/disks/test_mending.py::test_the_audit",
         "tests/failover/test_return_trip.py::test_the_benchmark",
@@ -17,6 +18,7 @@ NEEDS = {
         "tests/operate/test_watch.py::test_logs_warn_of_an_outage",
         "tests/project/test_lab.py::test_demo",
         "tests/project/test_lab.py::test_link_delays",
+        "tests/recovery/test_verify.py::test_a_busy_group",
         "tests/replication/test_audit.py",
         "tests/replication/test_backlog.py::test_benchmark",
         "tests/replication/test_bad_networks.py",

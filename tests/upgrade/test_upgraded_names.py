@@ -9,6 +9,12 @@ from harness import BIN, wait_until
 from steps import BLOCK, MAIL, MIB, takes_writes
 
 
+def wait_until_confirmed_again(group: Deployment, node: str) -> None:
+    def since_it_stopped() -> str:
+        return (group.scratch / f"{node}.log").read_text().partition(f"{node}: stopped")[2]
+    wait_until(lambda: "confirms that site west" in since_it_stopped(), f"a word for {node}")
+
+
 @pytest.mark.parametrize("is_promoted_first", [True, False])
 def test_a_prepared_uri_lasts_only_if_the_old_release_promoted(group: Deployment,
                                                                is_promoted_first: bool) -> None:
@@ -18,6 +24,8 @@ def test_a_prepared_uri_lasts_only_if_the_old_release_promoted(group: Deployment
             group.processes[node].terminate()
             group.processes[node].wait()
             group.start_node(node)
+            if is_promoted_first:  # A source that was down as a whole would wait for `confirm`.
+                wait_until_confirmed_again(group, node)
 
     group.program = group.command_program = BIN.parent / "release-0.2.0/bin/tidemark"
     group.init(log_size=MIB, data_size=MIB)
