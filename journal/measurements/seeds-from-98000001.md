@@ -13,4 +13,4 @@ They checked 117,047 cuts, 678 promotions, 523 changes of owner and 206 rollback
 |---|---|---|
 | 98000161 | The product's. [A node that had never had data](../bugs/w33-unconfirmed-source.md) was no witness, so a restarted source needed `confirm` for no reason. | Fixed: `Confirmation.ANodeOfTheFirstSourceIsAWitness…` |
 | 98001022 | The simulated operator's. A standby disk was emptied after its etcd had restarted, and the source rightly asked for `confirm`. | It gives that now, and the seed passes. |
-| 98000170 | The simulated operator's, by the log. The only standby node restarted with an edited file before it had stored any config, and then the source was destroyed. The node says to restart it with the earlier file, which the operator does not do. | Not mended |
+| 98000170 | The simulated operator's, by the log. The only standby node restarted with an edited file before it had stored any config, and then the source was destroyed. The node says to restart it with the earlier file, which the operator did not do. | [Mended since](seeds-from-99000001.md) |
