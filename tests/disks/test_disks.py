@@ -154,12 +154,17 @@ def test_mirrored_node_never_serves_without_a_write_that_only_neighbours_saw(lab
         return "refuses" if refuses else "serves" if status["serving"] else ""
     if wait_until(outcome, "east-0 to serve or to refuse") == "serves":
         assert lab.connect("east", "db000.log").pread(512, 16 << 20) == b"mail" * 128
+        lab.link("up")
     else:
+        with pytest.raises(nbd.Error):
+            lab.connect("east", "db000.log")
+        lab.link("up")
+        wait_for_problem(lab, "east", "--trust-etcd")  # All its members have restarted.
+        lab.tidemark("confirm", site="east", trust_etcd=True, yes=True)
         with pytest.raises(nbd.Error):
             lab.connect("east", "db000.log")
 
     # Either way, the write was confirmed and the neighbours have it.
-    lab.link("up")
     lab.wait_until_replicated()
     lab.kill("east")
     lab.promote()
