@@ -223,8 +223,10 @@ def test_a_half_restored_partner_stays_closed_through_a_restart_and_a_detach(lab
     lab.start("east-1")
 
     def other_volume():
+        # The restore has ended east-0's names, so nobody can list those.
+        lines = lab.tidemark("exports", site="east", node="east-1").stdout.splitlines()
         with suppress(nbd.Error):  # It is refused while its shard starts.
-            return lab.connect("east", "db001.log")
+            return connect(dict(line.split(" ", 1) for line in lines)["db001.log"])
     other = wait_until(lambda: lab.status("east")["leader"] and other_volume(),
                        "east-1 to serve its other volume")
     assert other.pread(4096, 0) == b"o" * 4096
