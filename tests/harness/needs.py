@@ -7,6 +7,7 @@ NEEDS = {
         "tests/disks/test_disks.py::test_full_disk_is_reported",
         "tests/disks/test_hung_disk.py::test_a_new_config",
         "tests/disks/test_mending.py::test_the_audit",
+        "tests/failover/test_return_trip.py::test_rejoin_sends_only",
         "tests/failover/test_return_trip.py::test_the_benchmark",
         "tests/failover/test_two_images.py::test_either_image",
         "tests/failover/test_two_images.py::test_status_has_both",
