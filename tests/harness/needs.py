@@ -3,9 +3,14 @@
 NEEDS = {
     # They assert a time or that no node is sick, or their load keeps several cores busy.
     "own_cores": (
+        "tests/config/test_members.py::test_a_detached_host_joins_again_under_load",
         "tests/disks/test_disks.py::test_full_disk_is_reported",
+        "tests/disks/test_hung_disk.py::test_a_new_config",
         "tests/disks/test_mending.py::test_the_audit",
+        "tests/failover/test_return_trip.py::test_rejoin_sends_only",
         "tests/failover/test_return_trip.py::test_the_benchmark",
+        "tests/failover/test_two_images.py::test_either_image",
+        "tests/failover/test_two_images.py::test_status_has_both",
         "tests/hosts/test_move.py",
         "tests/hosts/test_racks.py::test_a_source_rack",
         "tests/hosts/test_racks.py::test_a_standby_that_loses",
@@ -17,6 +22,8 @@ NEEDS = {
         "tests/operate/test_watch.py::test_logs_warn_of_an_outage",
         "tests/project/test_lab.py::test_demo",
         "tests/project/test_lab.py::test_link_delays",
+        "tests/recovery/test_restore.py::test_after_a_takeover",
+        "tests/recovery/test_verify.py::test_a_busy_group",
         "tests/replication/test_audit.py",
         "tests/replication/test_backlog.py::test_benchmark",
         "tests/replication/test_bad_networks.py",
