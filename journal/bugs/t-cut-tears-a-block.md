@@ -62,3 +62,25 @@ The NBD specification asks just that of a server with stricter sizes than the de
 
 **A wrong guess.** At first the oracle allowed no tear at all. Seed 66 then showed a local copy with only the first record of an unanswered write. Copies and mirrors take records, not requests, so a node's death can still leave
 that much of a write that was never answered. The volume then really holds it, and cuts copy the volume.
+
+## The quarter refused too much
+
+**How it showed.** Programs that worked on 0.2.1 got `EINVAL`: 4 MiB into a journal of 8 MiB, 1.5 MB into 2 or 4 MiB, 32 MiB into 64 MiB. libnbd programs, fio, nbdcopy, nbdfuse
+and a qemu that reconnects do not ask for the limit.
+
+**Fix.** The export still advertises a quarter, and takes three times that, whole. When such a write is the first that waits, `Primary::make_room_for_a_long_write` has the outbox take out
+all that is settled, and withdraws the undecided cuts that are in the way. Mirrors pin only what they have not been sent, so they need no word. With no such write, nothing runs differently.
+
+Three other parts judged by how full the journal is, and a long write can wait with only a quarter in use. They are now told of it: the watch for a hung or full disk, the snapshots that
+give way to stopped clients, and the view of the second copies' last commit, which must be taken before the applier passes it. These three were found by reading, and have no test with a long write.
+
+| Not chosen | Why |
+|---|---|
+| Taking out only the bytes that are lacking | So small a gain brings on no checkpoint, and each write would wait 2 s for one. |
+| Always keeping three quarters free | Every shard would spool sooner, for writes that most never get. |
+| All of the ring | A note or a repair would take the room again. Three times the maximum needs no second limit in every export, either. |
+| Advertising three quarters | qemu would then send the writes that have to wait. |
+
+**Cost.** The shard's writes wait behind a long one for an apply and a checkpoint. If the records in its way were applied before it came, that checkpoint may take up to 2 s to begin.
+
+**Tests.** `test_writes_of_three_quarters_of_the_journal_do_not_wait_for_the_link` and `FrontendTest.OnlyAWriteThatIsLongerThanAdvertised…`. The tests of the refusal moved to the new bound.

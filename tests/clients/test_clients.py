@@ -166,14 +166,39 @@ def test_the_smallest_journal_refuses_a_longer_write_cleanly_and_qemu_heeds_that
     volume.set_strict_mode(0)
     volume.connect_uri(uri)
     assert volume.get_block_size(nbd.SIZE_MAXIMUM) == 256 * KIB
-    volume.pwrite(b"a" * 256 * KIB, 1)
-    for length in 256 * KIB + 1, 32 * MIB:
+    volume.pwrite(b"a" * 768 * KIB, 1)
+    for length in 768 * KIB + 1, 32 * MIB:
         with pytest.raises(nbd.Error, match="EINVAL"):
             volume.pwrite(b"b" * length, 0)
-    assert volume.pread(MIB, 1) == (b"a" * 256 * KIB).ljust(MIB, b"\0")
+    assert volume.pread(MIB, 1) == (b"a" * 768 * KIB).ljust(MIB, b"\0")
     run("qemu-io", "-f", "raw", "-c", "write -P 7 1 4M", uri)
     fail_over(lab)
     assert lab.connect("west", DATA).pread(4 * MIB, 1) == b"\7" * 4 * MIB
+
+
+@pytest.mark.parametrize("mirrors, copies", [("off", 1), ("on", 1), ("on", 2)])
+def test_writes_of_three_quarters_of_the_journal_do_not_wait_for_the_link(lab, mirrors, copies):
+    lab.up(hosts=3, databases=3, volume_size="8MiB", journal_size="2MiB",
+           set=[f"replication.mirrors={mirrors}", f"replication.source_copies={copies}"])
+    lab.wait_until_replicated()
+    if mirrors == "on":
+        lab.wait_for_status("east", mirrored_shards=3)
+    volume, image = nbd.NBD(), bytearray(8 * MIB)
+    volume.set_strict_mode(0)
+    volume.connect_uri(lab.exports("east")[DATA])
+    lab.link("down")
+    for number, kib in enumerate([600, 1536, 1536, 4, 1024, 1024, 256, 1536]):
+        data, offset = os.urandom(kib * KIB), number * (700 * KIB + 1)
+        image[offset:offset + len(data)] = data
+        cookie = volume.aio_pwrite(data, offset)
+        while not volume.aio_command_completed(cookie):
+            assert volume.poll(30_000), f"write {number} waits"
+    if copies == 2:
+        copy = lab.volume_file(lab.status("east")["local_copies"]["mbx000"]["node"], "mbx000", DATA)
+        wait_until(lambda: copy.read_bytes() == image, "the local copy to have the writes")
+    lab.link("up")
+    fail_over(lab)
+    assert lab.connect("west", DATA).pread(8 * MIB, 0) == image
 
 
 def test_volume_of_nearly_16_tib_stays_sparse(lab):

@@ -79,7 +79,8 @@ Status Serving::start(const backlog::Folder& backlog, bool is_just_promoted) {
          copy_.env.loop.post(lifetime_.guard([=, this] {
            if (is_serving()) volumes_->set_too_large(name, is_too_large);
          }));
-       }});
+       },
+       [&disk](bool waits) { disk.history().set_long_write_waits(waits); }});
   TRY(primary);
   primary_ = std::move(*primary);
   volumes_.emplace(copy_, *primary_);

@@ -41,7 +41,9 @@ bool DiskWatch::holds_writes() const {
   return is_overdue(syncing_since_) || (is_applier_stuck && is_journal_full());
 }
 
-// For the largest part of a write.
-bool DiskWatch::is_journal_full() const { return !store_.has_room(store_.capacity() / 4, 1); }
+// For the longest write that is advertised, or a longer one that has come.
+bool DiskWatch::is_journal_full() const {
+  return long_write_waits_ || !store_.has_room(store_.capacity() / 4, 1);
+}
 
 }  // namespace tidemark::takeover

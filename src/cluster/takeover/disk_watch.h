@@ -17,6 +17,9 @@ class DiskWatch {
   // Call often. `is_awaited`: shipping waits for the disk. `is_aside`: the shard is sealed.
   void look(Nanos now, bool is_awaited, bool is_aside);
 
+  // A long write may wait for room in a journal that is far from full.
+  void set_long_write_waits(bool waits) { long_write_waits_ = waits; }
+
   bool hangs() const { return is_overdue(syncing_since_) || is_overdue(probed_at_); }
   bool holds_writes() const;
   // It does not hang, and its last sync did not either.
@@ -38,6 +41,7 @@ class DiskWatch {
   std::optional<Nanos> awaited_since_;
   std::optional<Nanos> probed_at_;  // While a job waits for that thread.
   bool was_sync_overdue_ = false;
+  bool long_write_waits_ = false;
   Lifetime lifetime_;
 };
 

@@ -89,6 +89,7 @@ class Guard {
   void time_write() {
     if (!registered_.empty()) neighbours_.time_write();
   }
+  void set_long_write_waits(bool waits) { disk_.set_long_write_waits(waits); }
   // Moves answerable() without an event.
   void on_store_progress();
   void set_options(Options options);

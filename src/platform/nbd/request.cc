@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/check.h"
+#include "nbd/longest_write.h"
 
 namespace tidemark::nbd {
 namespace {
@@ -101,9 +102,8 @@ Status check_request(const Request& request, const Terms& terms) {
   if (command == Command::kRead && request.length > kMaxPayloadBytes) {
     return refuse(EINVAL, "the read is longer than the maximum block size");
   }
-  if (request.payload_bytes() > terms.volume->max_write_bytes()) {
-    return refuse(EINVAL,
-                  "the write is longer than the maximum block size, a quarter of the journal");
+  if (request.payload_bytes() > longest_write(terms.volume->max_write_bytes())) {
+    return refuse(EINVAL, "the write is longer than three quarters of the journal");
   }
   if (command == Command::kBlockStatus && !terms.allocation && !terms.bitmap) {
     return refuse(EINVAL, "no metadata context was selected for this export");

@@ -202,7 +202,7 @@ void HistoryService::leave(const Error& reason) {
   trims_.reset();
   if (leveller_) leveller_->interrupt();
   if (point_leveller_) point_leveller_->give_up();
-  is_serving_ = is_inheriting_ = false;
+  is_serving_ = is_inheriting_ = long_write_waits_ = false;
   inbox_ = nullptr;
   if (past_) past_->recorder()->leave_free(0);
   image_.reset();
@@ -224,6 +224,7 @@ void HistoryService::leave(const Error& reason) {
 
 void HistoryService::begin_serving() {
   is_serving_ = true;
+  long_write_waits_ = false;
   epoch_ = 0;
   window_->enter_epoch(UINT64_MAX);
   window_->end_pledge();
@@ -289,6 +290,11 @@ void HistoryService::pass_cuts(const ship::Commitment& stored) {
   const bool is_whole = number != 0 && number == stored.record.committed().number() &&
                         !wire::has_two_images(stored.record);
   whole_members_ = is_whole ? std::optional(members) : std::nullopt;
+}
+
+void HistoryService::set_long_write_waits(bool waits) {
+  long_write_waits_ = waits;
+  if (waits && last_commit_) std::ignore = last_commit_->view();
 }
 
 void HistoryService::follow_second_copies(const wire::CutName* committed,

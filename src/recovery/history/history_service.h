@@ -102,6 +102,8 @@ class HistoryService {
   // --- At a source.
   void begin_inheriting() { is_inheriting_ = true; }  // Clients wait until all is applied.
   void begin_serving();
+  // For room in the journal, which need not be half full. Call it before the applier makes room.
+  void set_long_write_waits(bool waits);
   bool on_complete(const cut::CompleteCut& cut);  // Whether a command has taken a view of it.
   // What its second copies have committed. Null if it feeds none. Their commits do not move the
   // applier, so `apply` is told how far it must come for a view of that cut to be read.
@@ -254,6 +256,7 @@ class HistoryService {
   std::optional<wire::Members> whole_members_;  // Of `image_`, if its commit left none behind.
   bool is_second_copy_ = false;
   bool is_serving_ = false;
+  bool long_write_waits_ = false;
   bool is_inheriting_ = false;
   Lsn received_until_{};
   std::optional<Nanos> received_at_;

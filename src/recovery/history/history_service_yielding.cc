@@ -144,8 +144,8 @@ bool HistoryService::is_of_a_command(const Snapshot& view) const {
 // Cuts are committed for as long as the journal takes them.
 bool HistoryService::stops_for_space() const {
   const bool is_going_back = rest_timer_ && rest_timer_->is_set();
-  return store_.space_wanted() != 0 &&
-         (is_going_back || store_.head() - store_.tail() > store_.capacity() / 2);
+  return store_.space_wanted() != 0 && (is_going_back || long_write_waits_ ||
+                                        store_.head() - store_.tail() > store_.capacity() / 2);
 }
 
 bool HistoryService::stops_clients() const {

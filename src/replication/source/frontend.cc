@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "base/rules.h"
+#include "nbd/longest_write.h"
 #include "nbd/runs.h"
 #include "nbd/widener.h"
 #include "source/exports.h"
@@ -14,6 +15,7 @@ namespace tidemark::source {
 namespace {
 
 constexpr std::size_t kMaxDataRuns = 1024;
+constexpr std::uint64_t kMoreThanAHeader = kKiB;  // Of a record, with its padding.
 
 std::unexpected<Error> withdrawn() {
   return fail("the volume was restored or removed, or its database moved");
@@ -177,14 +179,22 @@ void Frontend::withdraw(VolumeId volume) {
 void Frontend::change(Change change) {
   if (store_ == nullptr) return change.done(std::unexpected(closed_because_));
   if (change.extent.length == 0) return change.done({});
-  if (change.data.size() > max_write_bytes_of(*store_) + nbd::kSectorBytes) {
+  if (change.data.size() > nbd::longest_write(max_write_bytes_of(*store_)) + nbd::kSectorBytes) {
     return change.done(std::unexpected(Error{"the write is too long for the journal", EINVAL}));
   }
   if (blocked_.empty() && !is_gathering_ && try_append(change)) return;
-  if (change.is_lent) return blocked_.push_back({std::move(change), nullptr});
-  auto copy = std::make_unique<Bytes>(change.data);
-  change.data = *copy;
+  auto copy = change.is_lent ? nullptr : std::make_unique<Bytes>(change.data);
+  if (copy) change.data = *copy;
   blocked_.push_back({std::move(change), std::move(copy)});
+  if (on_room_wanted_ && room_wanted() != 0) on_room_wanted_();
+}
+
+std::uint64_t Frontend::room_wanted() const {
+  if (store_ == nullptr || blocked_.empty()) return 0;
+  const ByteView data = blocked_.front().change.data;
+  const bool is_long = data.size() > max_write_bytes_of(*store_) + nbd::kSectorBytes;
+  if (!is_long || store_->has_room(data.size(), records_for(data))) return 0;
+  return data.size() + records_for(data) * kMoreThanAHeader;
 }
 
 void Frontend::as_one(Callback<> changes) {

@@ -31,6 +31,11 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   void withdraw(VolumeId volume);
   // Call when the store's marks or the guard's have moved.
   void on_store_progress();
+  // About how much of the journal must be free for the first write that waits, if that is longer
+  // than advertised. Otherwise zero: the backlog leaves room for the others unasked.
+  std::uint64_t room_wanted() const;
+  // Runs when such a write has to wait, and no store progress may follow. It must not call back.
+  void on_room_wanted(Callback<> notify) { on_room_wanted_ = std::move(notify); }
   // Whether it could answer a request of that round, or of none.
   bool has_lease(mirror::Round round = {});
   // Fails every request that is not answered yet, and all later ones.
@@ -89,6 +94,7 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   takeover::SwitchedGate* gate_;
   takeover::Guard* guard_;
   notes::Receipts* receipts_;
+  Callback<> on_room_wanted_;
   Error closed_because_;
   bool is_gathering_ = false;                      // Inside as_one().
   std::map<VolumeId, std::uint64_t> withdrawals_;  // How many there have been.

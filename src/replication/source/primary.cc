@@ -72,6 +72,7 @@ std::unique_ptr<Primary> Primary::start_unreplicated(env::Env env, store::Store&
   auto primary = std::make_unique<Primary>(env, store, Events{});
   store.release_adopted_files();
   primary->frontend_ = std::make_shared<Frontend>(store, nullptr);
+  primary->watch_long_writes();
   primary->on_store_progress();
   return primary;
 }
@@ -252,6 +253,7 @@ void Primary::serve() {
   if (start_check_->has_started_unheard()) store_.release_adopted_files_warily();
   store_.release_adopted_files();
   frontend_ = std::make_shared<Frontend>(store_, &gate_, guard_.get(), &start_check_->receipts());
+  watch_long_writes();
   set_present(guard_->is_present());
   on_answerable();
   events_.on_serving();
@@ -341,6 +343,28 @@ void Primary::on_store_progress() {
   }
 }
 
+void Primary::watch_long_writes() {
+  frontend_->on_room_wanted(
+      [this] { env_.loop.post(lifetime_.guard([this] { on_answerable(); })); });
+}
+
+// The outbox keeps up to half of the journal for the standby, so a write of more than it leaves
+// would wait for the link. It then takes out all that it may, which also brings on a checkpoint.
+void Primary::make_room_for_a_long_write() {
+  const std::uint64_t wanted = frontend_ ? frontend_->room_wanted() : 0;
+  if (!std::exchange(long_write_waits_, wanted != 0) && wanted == 0) return;
+  if (guard_) guard_->set_long_write_waits(long_write_waits_);
+  if (events_.on_long_write) events_.on_long_write(long_write_waits_);
+  if (wanted == 0) return;
+  if (!outbox_) return store_.come_to_rest();
+  const Lsn limit = outbox_->flush_limit();
+  if (const std::uint64_t needed = store_.head() - limit + wanted; needed > store_.capacity()) {
+    gate_.withdraw_before(std::min(limit + (needed - store_.capacity()), store_.durable()));
+    outbox_->apply_up_to(outbox_->settled());
+  }
+  if (outbox_->limit() == store_.head()) store_.come_to_rest();
+}
+
 void Primary::on_answerable() {
   // Before the replies: a copy of the disk that lacks an answered write must not pass as current.
   if (guard_ && (frontend_ || is_sealing_)) {
@@ -352,6 +376,7 @@ void Primary::on_answerable() {
   } else if (outbox_) {
     outbox_->make_room(std::nullopt);
   }
+  make_room_for_a_long_write();
 }
 
 void Primary::shut_down(Callback<> done) {

@@ -36,6 +36,7 @@ class Primary {
     Callback<mirror::proto::Note> on_short;
     Callback<> on_claimed;                      // As in takeover::Guard.
     Callback<const std::string&, bool> on_fit;  // As in ship::Sender.
+    Callback<bool> on_long_write;               // Whether one waits for room. Before any is made.
   };
 
   // No job of its parts needs them to live on, so the loop may be an env::LooseWorkers.
@@ -104,6 +105,8 @@ class Primary {
   void take_cut(const cut::CompleteCut& cut);
   void ship();
   void append_owed_note();
+  void watch_long_writes();
+  void make_room_for_a_long_write();
   void on_answerable();
   cut::GateEvents gate_events();
 
@@ -130,6 +133,7 @@ class Primary {
   std::optional<Lsn> last_committed_;                // As an earlier sender heard.
   bool is_paused_ = false;
   bool owes_note_ = false;
+  bool long_write_waits_ = false;
   bool is_sealing_ = false;
   bool is_handing_over_ = false;
   bool is_just_promoted_ = false;  // Until it has a guard.

@@ -287,14 +287,14 @@ TEST_F(NbdSession, AWriteLeftInADroppedSocketLosesToOneOnASiblingConnection) {
   EXPECT_TRUE(volume_.content.starts_with("new"));
 }
 
-TEST_F(NbdSession, AWriteOverTheAdvertisedSizeFailsCleanlyAndTheConnectionGoesOn) {
-  volume_.longest_write = kMiB;
+TEST_F(NbdSession, AWriteOverThriceTheAdvertisedSizeFailsCleanlyAndTheConnectionGoesOn) {
+  volume_.longest_write = 256 * kKiB;
   FakeLink& link = connect("");
   EXPECT_THAT(link.exchange(go("vol")),
-              HasSubstr(Packed(Info::kBlockSize, 1U, 4096U, 1U << 20) + ""));
-  EXPECT_EQ(link.exchange(write_request(0, Bytes(kMiB + 1, 'x'))), simple_reply(EINVAL, 0));
+              HasSubstr(Packed(Info::kBlockSize, 1U, 4096U, 1U << 18) + ""));
+  EXPECT_EQ(link.exchange(write_request(0, Bytes(768 * kKiB + 1, 'x'))), simple_reply(EINVAL, 0));
   EXPECT_EQ(volume_.calls, 0);
-  EXPECT_EQ(link.exchange(write_request(0, Bytes(kMiB, 'x'))), simple_reply(0, 0));
+  EXPECT_EQ(link.exchange(write_request(0, Bytes(768 * kKiB, 'x'))), simple_reply(0, 0));
 }
 
 TEST_F(NbdSession, ADroppedWriteLosesToOneUnderAnotherNameOfItsVolume) {

@@ -101,18 +101,40 @@ TEST_F(FrontendTest, ALargeWriteTakesManyTurnsAndAppearsWholeAndInOrder) {
   EXPECT_TRUE(read({kData, 0, large.size()}) == "later" + large.substr(5));
 }
 
-TEST_F(FrontendTest, TakesAQuarterOfTheJournalAtAnyOffsetAndNoMore) {
+TEST_F(FrontendTest, AdvertisesAQuarterOfTheJournalAndTakesThreeAtAnyOffsetAndNoMore) {
   for (const std::uint64_t journal_size : {kMiB, 4 * kMiB}) {
     options.folder = fmt::format("/{}", journal_size);
     start(journal_size);
     const auto volume = std::make_shared<nbd::Widener>()->in_front_of(frontend->open(kData));
     ASSERT_EQ(volume->max_write_bytes(), journal_size / 4);
     answers.clear();
-    volume->write(0, Bytes(journal_size / 2, 'x'), false, noted("long"));
+    volume->write(0, Bytes(journal_size / 4 * 3 + 2 * nbd::kSectorBytes, 'x'), false,
+                  noted("long"));
     EXPECT_EQ(store->head(), Lsn{});
-    volume->write(1, Bytes(journal_size / 4, 'x'), false, noted("longest"));
+    volume->write(1, Bytes(journal_size / 4 * 3, 'x'), false, noted("longest"));
     EXPECT_TRUE(wait_until([&] { return answers == "long-failed longest "; })) << answers;
   }
+}
+
+TEST_F(FrontendTest, OnlyAWriteThatIsLongerThanAdvertisedAsksForRoomAndItEntersWhole) {
+  options.folder = "/small";
+  start(kMiB);
+  frontend->on_room_wanted([this] { answers += "room? "; });
+  const auto volume = frontend->open(kData);
+  volume->write(0, Bytes(300 * kKiB, 'a'), false, noted("first"));
+  ASSERT_TRUE(wait_until([&] { return answers == "first "; })) << answers;
+  const Lsn begin = store->head();
+  volume->write(0, Bytes(768 * kKiB, 'b'), false, noted("long"));
+  world.run_for(1s);
+  EXPECT_EQ(store->head(), begin);
+  EXPECT_GT(frontend->room_wanted(), 768 * kKiB);
+  store->come_to_rest();
+  ASSERT_TRUE(wait_until([&] { return answers == "first room? long "; })) << answers;
+
+  volume->write(0, Bytes(256 * kKiB, 'c'), false, noted("short"));
+  world.run_for(1s);
+  EXPECT_EQ(answers, "first room? long ");
+  EXPECT_EQ(frontend->room_wanted(), 0U);
 }
 
 TEST_F(FrontendTest, AnUnalignedZeroingWaitsForRoomForAllItsChangesAndNoCutPartsThem) {
