@@ -9,6 +9,7 @@ from pathlib import Path
 import nbd
 import pytest
 
+from drills import connect, start_drill
 from engines import Machine
 from harness import Lab, run, wait_until
 
@@ -197,8 +198,8 @@ def test_writes_of_three_quarters_of_the_journal_do_not_wait_for_the_link(lab, m
         copy = lab.volume_file(lab.status("east")["local_copies"]["mbx000"]["node"], "mbx000", DATA)
         wait_until(lambda: copy.read_bytes() == image, "the local copy to have the writes")
     lab.link("up")
-    fail_over(lab)
-    assert lab.connect("west", DATA).pread(8 * MIB, 0) == image
+    lab.wait_until_replicated()
+    assert connect(start_drill(lab)[DATA]).pread(8 * MIB, 0) == image
 
 
 def test_volume_of_nearly_16_tib_stays_sparse(lab):
