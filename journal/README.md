@@ -95,6 +95,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The return trip and the daily work, at 800 volumes](measurements/return-trip.md)
 - [Six hundred hosts](measurements/scale.md)
 - [400 seeds from 98000001](measurements/seeds-from-98000001.md)
+- [2,350 seeds from 99000001](measurements/seeds-from-99000001.md)
 - [The customer's sixty hosts, on separate machines](measurements/sixty-machines.md)
 - [The system tests under slow syncs](measurements/slow-syncs.md)
 - [The cost of a write](measurements/write-path.md)
@@ -105,6 +106,8 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Attacks on the comparer, the mover and local copies](reviews/attacks-on-comparing-and-moving.md)
 - [Attacks on the doubt of etcd's keys](reviews/attacks-on-etcd-continuity.md)
 - [Attacks on export names and whole requests](reviews/attacks-on-export-names.md)
+- [Attacks on full disks and upgrades](reviews/attacks-on-full-disks-and-upgrades.md)
+- [Attacks on receipts, and on the word of an emptied standby](reviews/attacks-on-receipts.md)
 - [Attacks on the fixes to recovery](reviews/attacks-on-recovery.md)
 - [Attacks on snapshots, bitmaps and rollbacks](reviews/attacks-on-snapshots.md)
 - [Attacks on widening, read-only names, the scrub and the history](reviews/attacks-on-store-and-history.md)
@@ -112,6 +115,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Attacks on the handover](reviews/attacks-on-the-handover.md)
 - [Attacks on the journal with one flush](reviews/attacks-on-the-journal.md)
 - [Attacks on the mapper, the switchover and racks](reviews/attacks-on-the-mapper-and-racks.md)
+- [Attacks on trusted copies, regained points and spare checksums](reviews/attacks-on-trusted-copies.md)
 - [Attacks on mechanisms that only their authors had run](reviews/attacks-on-unread-mechanisms.md)
 - [An audit of every report](reviews/audit-of-reports.md)
 - [The 109 cases](reviews/cases.md)
@@ -159,6 +163,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A bad block in each standby copy barred a rollback (N135)](bugs/decay-in-both-copies-bars-a-rollback.md)
 - [A deleted snapshot answered to its reused name](bugs/deleted-snapshot-answers-to-its-name.md)
 - [The standby forgot that it had committed a detached shard (K14, K15)](bugs/detached-shards-cut-forgotten.md)
+- [Points and snapshots that `promote --at` had discarded came back](bugs/discarded-points-come-back.md)
 - [A dispute that 0.2.0 found clears while the copies differ (N94)](bugs/dispute-from-before-the-upgrade.md)
 - [U1 and U5: `unmap` hung on a frozen node, and signals cost a device its connection](bugs/driver-waits-for-room.md)
 - [E1: a node's key could begin an epoch](bugs/e01-a-nodes-key-began-an-epoch.md)
@@ -405,6 +410,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [`restore` hung on a local copy that had restarted, or whose disk hung](bugs/restore-hangs-on-a-local-copy.md)
 - [`restore` went by a rolled-back site's old config](bugs/restore-on-an-old-config.md)
 - [`restore` served an image that was a whole epoch old](bugs/restore-takes-a-copy-that-slept.md)
+- [`restore` waited for as long as another shard's backlog fell, though no cut could come](bugs/restore-waits-for-a-stand-in-that-cannot-ship.md)
 - [A restored heir served under the old owner's export names](bugs/restored-heir-has-the-old-owners-names.md)
 - [After a failback, a rollback could neither finish nor be undone (N120)](bugs/rollback-after-a-failback.md)
 - [A rollback blocked another host's restore, and a reload left it with no way on](bugs/rollback-meets-restore-and-reload.md)
