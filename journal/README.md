@@ -85,6 +85,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 
 - [Measuring bursts and outages](measurements/backlog-runs.md)
 - [Baseline](measurements/baseline.md)
+- [What the fixes of format 4 cost](measurements/costs-of-format-4.md)
 - [The figures of 0.1.0](measurements/figures-of-0.1.0.md)
 - [Figures of earlier builds](measurements/figures-of-earlier-builds.md)
 - [On sixty source machines](measurements/full-size.md)

@@ -28,6 +28,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
+| N182 | In a site of one or two nodes, [the reported lag](../measurements/costs-of-format-4.md) is about 60 ms too large on a link of 35 ms, and `status` that much slower. | None yet |
 | N163 | A reload that is refused for a new home advises a switchover, which does not help. | None yet |
 | N172 | A dead source site raises no alert that a dead link does not. | None yet |
 | N174 | Small wrong reports. Plain `status` can hide the line that says why there is no handover. `move` of a dead host gives up after 10 s in a backlog, though the manual says that it waits. `drill start --at` lists volumes that were added later. etcd's CORRUPT alarm is ignored. | None yet |

@@ -50,3 +50,13 @@ The test asked while they were still arriving. The standby cannot know of those,
 **Cause.** The set-up slept for a second after it started the load. A load that cannot reach a volume at its start gives up. Other set-ups sleep too, or do not wait at all.
 
 **Fix.** `Lab.start_load` returns once every database's volumes have a client.
+
+## Three more, with the fixes of format 4
+
+Nobody else has read these changes yet.
+
+| Test | Cause | Change | Runs that then passed |
+|---|---|---|---|
+| `test_going_back_after_a_repair_serves_what_was_written` | The source compares a trusted copy by itself within seconds, and came before `verify --repair`. | Either may repair, and the file must then hold the right bytes. | 40 of 40 |
+| `test_replication_waits_for_a_snapshot_on_a_full_disk…` | It took the snapshot before its writes had crossed. | It waits for them. | 19 of 20 |
+| The same | A read of the snapshot failed just after `promote`. By reading, that copy was still changing its role. | It waits until the snapshot can be read. | 60 of 60 |

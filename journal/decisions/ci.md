@@ -71,3 +71,8 @@ Under 16 cores the lanes run one after the other.
 
 By these figures a run holds about 550 core-minutes of compilers, unit tests and clang-tidy, and its labs need about 450 with their slack. That is 31 minutes.
 To reach 25, labs must cost less. etcd is the place to look.
+
+## The first whole run
+
+With the ordinary build and the releases in the cache, and most of the sanitizers' objects not, it took 1,633 s on a quiet machine. About 170 s of that were one failed test, whose difference pytest tried to print.
+The three lanes ended at 358, 529 and 956 s, so the sanitizers' lane is the long one, and half the cores then idle for five minutes. The last pool took 677 s. No run with nothing cached has been timed.

@@ -5,7 +5,7 @@ import os
 import pytest
 
 from drills import next_point, write_and_replicate
-from harness import Lab
+from harness import Lab, wait_until
 from steps import BLOCK, HISTORY, MIB, small_lab
 
 
@@ -32,7 +32,11 @@ def test_going_back_after_a_repair_serves_what_was_written(lab: Lab, way: str) -
     mail = make_a_copy_differ(lab)
     point = next_point(lab)
     repaired = lab.tidemark("verify", site="west", repair=True, yes=True)
-    assert "512 B were repaired" in repaired.stdout
+    # The source compares a trusted copy by itself within seconds, and may have come first.
+    assert "512 B were repaired" in repaired.stdout or wait_until(
+        lambda: "has compared its volumes" in lab.log("east-0"), "the source's own comparison")
+    file = lab.volume_file("west-0", "mbx000", "db000.data")
+    wait_until(lambda: file.read_bytes()[:MIB] == mail, "the repair to reach the file")
     lab.tidemark("verify", site="west")
     write_and_replicate(lab, b"the mistake", 8 * MIB)
     if way == "rollback":

@@ -69,13 +69,16 @@ def test_replication_waits_for_a_snapshot_on_a_full_disk_and_a_promotion_does_no
     lab.up(hosts=1, databases=1, volume_size=16 * SIZE, journal_size="8MiB", disk_size="270MiB",
            rtt="2ms")
     mail = overwrite("east")
+    lab.wait_until_replicated()
     lab.wait_until_on_every_copy()
     lab.tidemark("snapshot", "create", "kept", site="west")
     overwrite("east")
     wait_until(lambda: "as snapshots do not give way: add space, or delete snapshot kept"
                in str(lab.status("west")["problems"]), "replication to wait")
     lab.promote()
-    assert copy_of(lab, "kept") == mail
+    # A copy cuts its readers off as it takes its new role, and `promote` awaits only the owner.
+    is_kept = wait_until(lambda: copy_of(lab, "kept"), "the snapshot to be read") == mail
+    assert is_kept  # pytest would take minutes to show where they differ.
     later = overwrite("west")
     assert lab.connect("west", "db000.data").pread(SIZE, 15 * SIZE) == later[:SIZE]
 
