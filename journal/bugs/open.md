@@ -21,6 +21,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
+| N183 | On 864ac833, seed 100200248 `--with rollback` ends with "the local copy of s0 is wrong on west-1". It is not traced. | None: seeds move with the code |
 | N93, N96 | [Three failures](seeds-from-95000001.md) whose seeds or builds were not recorded, so they cannot be replayed: twice "cut N is committed, but no disk holds it" in a rejoin, and an abort in `store/applier.cc`. | None |
 | N114 | [Two seeds](seeds-from-93000001.md) `--with rollback remove-host add-host` failed: 1044, by reading through the oracle's fault, and 1054, which never ended. Neither was replayed. | None: seeds move with the code |
 
@@ -68,6 +69,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K42 | [Sixty hosts that start on four cores](g08-redial-storm.md) take over 2 min. | `test_sixty_hosts_start_on_four_cores` |
 | N178 | A switchover to a standby that [waits for disk space](../reviews/attacks-on-full-disks-and-upgrades.md) stops all writes for 20 s, and is called off. It looks only at the state, which is `streaming` until a journal is full. | None yet |
 | N179 | A source that restarts as a whole can [need `confirm`](w33-unconfirmed-source.md) for no reason, if the standby's etcd has just restarted and one of its nodes holds no shard. | None yet |
+| N184 | On 864ac833, seed 100000899 fails a request with "the shard is starting again", which no fault excuses. It is not traced. | None: seeds move with the code |
 | N158 | One host that is left behind bars every handover and move. | None yet |
 | N160 | A busy mirrored host that dies in a backlog is left behind, so a disaster forces a choice of images. | None yet |
 | N166 | On large, cold volumes a source's writes stop for 6 to 13 s above 13,000 pages a second, and for up to 40 s on a busy disk. | None yet |
@@ -84,7 +86,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K45 | [`restore`](g10-restore-under-moving-cuts.md) waits 30 to 75 s for a cut that cannot come, for a detached shard or while a stand-in needs `confirm`. By reading, it gives up if commits keep moving. | `test_the_restore_of_a_detached_shard_awaits_no_cut`, `test_a_restore_awaits_no_cut_while_the_stand_in_needs_a_word` |
 | N180 | A promoted site refuses `rollback` while its second copy has [a trusted volume](../reviews/attacks-on-trusted-copies.md) that was never compared. By reading, that lasts until the rejoin. The fix of N71 brought this. | None yet |
 | N181 | `verify` skips the local copy, and exits 1, if the standby answers the operator but not the source. | None yet |
-| N176 | If the source dies in a reload that adds a shard, `salvage` later exits 1 for good, awaiting writes that this shard never took. It was seen once. | None yet |
+| N176 | If the source dies in a reload that adds a shard, `salvage` later exits 1 for good, awaiting writes that this shard never took. It was seen twice. | None yet |
 | N173 | It does not build on Debian 13. | None yet |
 
 ## The recovery point stands still
