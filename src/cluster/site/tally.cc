@@ -20,16 +20,20 @@ auto first_from(const proto::Offer& offer, std::uint64_t number) {
 }
 
 bool holds(const proto::Offer& offer, const wire::CutName& cut) {
-  const auto held = first_from(offer, cut.number());
-  if (held == offer.cuts().end() || held->number() != cut.number()) return false;
+  const bool is_later = first_from(offer, cut.number()) == offer.cuts().end();
+  const auto& cuts = is_later ? offer.later_cuts() : offer.cuts();
+  const auto held = std::ranges::lower_bound(cuts, cut.number(), {}, &wire::CutName::number);
+  if (held == cuts.end() || held->number() != cut.number()) return false;
   return wire::cut_of(*held) == wire::cut_of(cut) || !rule_holds("commit-by-identity");
 }
 
 const wire::CutName* newest_common_cut(const Offers& offers, std::uint64_t lowest) {
-  const auto& candidates = offers.begin()->second->cuts();
-  for (auto cut = candidates.rbegin(); cut != candidates.rend() && cut->number() >= lowest; ++cut) {
-    auto offers_it = [&](const auto& entry) { return holds(*entry.second, *cut); };
-    if (std::ranges::all_of(offers, offers_it)) return &*cut;
+  const proto::Offer& any = *offers.begin()->second;
+  for (const auto* cuts : {&any.later_cuts(), &any.cuts()}) {
+    for (auto cut = cuts->rbegin(); cut != cuts->rend() && cut->number() >= lowest; ++cut) {
+      auto offers_it = [&](const auto& entry) { return holds(*entry.second, *cut); };
+      if (std::ranges::all_of(offers, offers_it)) return &*cut;
+    }
   }
   return nullptr;
 }

@@ -75,9 +75,9 @@ std::string etcd_settings(const config::Config& config, const config::Site& site
   text += "# A peer needs the site's certificate, but may call from any of its host's addresses.\n";
   text += "# From etcd 3.6 on, take EXPERIMENTAL_ out of this name.\n";
   set("EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION", "true");
-  text += "# No cut commits during an election.\n";
-  set("HEARTBEAT_INTERVAL", "20");
-  set("ELECTION_TIMEOUT", "200");
+  text += "# No cut commits during an election, and none ends if syncs take half its timeout.\n";
+  set("HEARTBEAT_INTERVAL", "50");
+  set("ELECTION_TIMEOUT", "750");
   set("PRE_VOTE", "true");
   text += "# The commit record is rewritten about 40 times a second.\n";
   set("AUTO_COMPACTION_MODE", "revision");

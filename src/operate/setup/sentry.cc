@@ -62,6 +62,7 @@ void Sentry::note(std::optional<etcd::Condition> condition) {
     }
     found.set_certificate_seconds_left(identity->time_left().count());
   }
+  condition ? elections_.judge(*condition) : void(elections_ = {});
   if (condition && before_) {
     admin::proto::Fitness::Etcd& etcd = *found.mutable_etcd();
     if (!before_->obstacle().empty()) etcd.set_obstacle(condition->obstacle());

@@ -36,6 +36,7 @@ class Sentry {
   boost::asio::io_context io_;
   boost::asio::steady_timer timer_{io_};
   std::optional<etcd::Checkup> checkup_;
+  etcd::Elections elections_;
   std::uint64_t rounds_ = 0;
   std::optional<etcd::Condition> before_;
   bool had_unusable_files_ = false;

@@ -2,6 +2,7 @@
 // the space alarm refuses every write. Use it on the thread that runs `io`.
 #pragma once
 
+#include <bitset>
 #include <boost/asio/steady_timer.hpp>
 #include <chrono>
 #include <optional>
@@ -14,6 +15,9 @@ namespace tidemark::etcd {
 struct Condition {
   std::vector<std::string> silent_members;  // Their addresses.
   bool has_majority = false;
+  bool do_most_answer = false;
+  bool keeps_electing = false;  // Look after look finds no leader, or a new term.
+  std::uint64_t term = 0;
   bool is_out_of_space = false;
   std::optional<std::chrono::seconds> certificate_time_left;  // The least that a member showed.
 
@@ -23,6 +27,17 @@ struct Condition {
 
 // Adds what one member says in its reply to /v3/maintenance/status.
 Status add_status(const std::string& reply, Condition& condition);
+
+// Tells one election, which is soon over, from elections without end. No I/O.
+class Elections {
+ public:
+  // Call it about once a second. Sets `keeps_electing`.
+  void judge(Condition& condition);
+
+ private:
+  std::bitset<8> unsettled_;  // The last looks.
+  std::optional<std::uint64_t> term_;
+};
 
 class Checkup {
  public:

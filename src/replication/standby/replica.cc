@@ -4,6 +4,7 @@
 #include "base/rules.h"
 #include "ship/layout.h"
 #include "site/patience.h"
+#include "standby/later_cuts.h"
 #include "wire/members.h"
 #include "wire/record.h"
 
@@ -297,8 +298,10 @@ std::optional<site::proto::Offer> Replica::offer() const {
     first_cut = relay_->first_shared_cut();
   }
   for (wire::CutName& cut : inbox_->live_cuts(kOfferedCuts + 1)) {
-    if (cut.number() >= next_cut || offer.cuts_size() == kOfferedCuts) {
-      next_cut = std::min(next_cut, cut.number());
+    if (cut.number() >= next_cut) break;
+    if (offer.cuts_size() == kOfferedCuts) {
+      add_later_cuts(inbox_->cuts(), cut.number(), next_cut, *offer.mutable_later_cuts());
+      next_cut = cut.number();
       break;
     }
     if (cut.number() >= first_cut) *offer.add_cuts() = std::move(cut);
@@ -327,6 +330,10 @@ std::optional<ship::proto::HeldCut> Replica::describe(const wire::SiteRecord& kn
   if (held || record.committed().term() == inbox_->commitment().record.committed().term()) {
     for (wire::CutName& cut : inbox_->live_cuts(kOfferedCuts)) {
       *status.add_live_cuts() = std::move(cut);
+    }
+    if (status.live_cuts_size() == kOfferedCuts) {
+      add_later_cuts(inbox_->cuts(), status.live_cuts().rbegin()->number() + 1, UINT64_MAX,
+                     *status.mutable_live_cuts());
     }
   }
   status.set_next_cut(inbox_->durable().next_cut());
