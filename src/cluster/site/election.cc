@@ -12,6 +12,7 @@ constexpr Nanos kRewriteInterval = 100ms;
 constexpr Nanos kStarvedRewriteInterval = 600ms;
 constexpr Nanos kBeatInterval = 100ms;
 constexpr Nanos kBeatIntervalPerNode = 1ms;
+constexpr Nanos kStandbysSilence = 600ms;
 constexpr Nanos kTakeOverAfter = kLongestStall + 1s;  // etcd's own disks stall too.
 constexpr Nanos kWatchfulInterval = 250ms;
 constexpr Nanos kWatchfulIntervalPerNode = 3ms;
@@ -51,7 +52,8 @@ void Election::look_soon() {
 
 void Election::hear_beat(bool is_starved) {
   if (is_starved) return suspect_leader();
-  silent_from_ = env_.clock.steady() + kEverydayStall + 2 * beat_interval_;
+  silent_from_ =
+      env_.clock.steady() + (is_standby_ ? kStandbysSilence : kEverydayStall) + 2 * beat_interval_;
 }
 
 void Election::suspect_leader() {

@@ -26,6 +26,8 @@ class Election {
   Election(env::Env env, std::string node, std::size_t nodes_in_site, Events events);
 
   void set_site_size(std::size_t nodes);
+  // In a standby site a new leader costs next to nothing, so it is taken sooner.
+  void set_standby(bool is_standby) { is_standby_ = is_standby; }
   void hear_beat(bool is_starved);
   // The leader does not answer: look at the key now, and often.
   void suspect_leader();
@@ -69,6 +71,7 @@ class Election {
   Nanos seizes_until_ = Nanos::min();
   std::optional<Nanos> etcd_fails_since_;
   Nanos silent_from_ = Nanos::max();
+  bool is_standby_ = false;
   bool is_watchful_ = false;  // It has suspected the leader, and looks often.
   Stalls stalls_;
   Nanos pulse_set_at_{};

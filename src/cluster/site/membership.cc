@@ -87,6 +87,7 @@ void Membership::follow(const std::string& leader) {
 }
 
 void Membership::on_announcement(const env::Message& message) {
+  election_.set_standby(wire::role_of(record_, members_.site) == wire::Role::kStandby);
   if (message.head.empty()) return election_.hear_beat(!message.body.empty());
   const auto record = wire::parse_record(message.head);
   if (!record || events_.judge(record_, *record) != Verdict::kAllowed) return leader_.redial(1s);

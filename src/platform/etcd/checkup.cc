@@ -39,7 +39,8 @@ Status add_status(const std::string& reply, Condition& condition) try {
 
 void Elections::judge(Condition& condition) {
   if (!condition.do_most_answer) return void(*this = {});
-  const bool is_new_term = std::exchange(term_, condition.term).value_or(UINT64_MAX) < condition.term;
+  const bool is_new_term =
+      std::exchange(term_, condition.term).value_or(UINT64_MAX) < condition.term;
   (unsettled_ <<= 1)[0] = is_new_term || !condition.has_majority;
   condition.keeps_electing = unsettled_.count() > kMostUnsettledLooks;
 }

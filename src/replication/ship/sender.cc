@@ -128,8 +128,14 @@ void Sender::begin_shipping(proto::Progress start) {
       env_, outbox_, allowance_, haste_.worker(), finder_, std::move(start), standby_clock_,
       Transmitter::Events{send, [this](const Error& error) { standby_.hang_up(error); },
                           [this] { return reach(); },
-                          std::bind_front(&ThinRoute::note_receipt, &standby_.thin_route())});
+                          std::bind_front(&ThinRoute::note_receipt, &standby_.thin_route()),
+                          [this] { on_silence(); }});
   on_ack(*last_ack_);
+}
+
+// A change of copy may send a backlog's cycle again, which costs more than the wait.
+void Sender::on_silence() {
+  if (delivered() >= outbox_.limit()) standby_.suspect_silence();
 }
 
 dedup::Reach Sender::reach() const {

@@ -85,6 +85,7 @@ class Sender {
   void begin_resume(const proto::Ack& ack);
   void begin_shipping(proto::Progress start);
   void on_ack(const proto::Ack& ack);
+  void on_silence();
   dedup::Reach reach() const;
   void forget_outage();
   void end_session(const Error& error);

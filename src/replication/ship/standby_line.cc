@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "ship/detour.h"
+#include "ship/hedge.h"
 #include "wire/owners.h"
 #include "wire/pack.h"
 
@@ -32,15 +33,19 @@ bool lacks_part_of_a_cycle(const proto::Progress& held, const proto::Progress& d
 StandbyLine::StandbyLine(env::Env env, Terms terms, Events events)
     : terms_(std::move(terms)),
       events_(std::move(events)),
-      detour_(std::make_unique<Detour>(env,
-                                       [this] {
-                                         dialer_.redial(0ns);
-                                         events_.on_close({"it is changing its route"});
-                                       })),
+      hedge_(std::make_unique<Hedge>(env, terms_, [this] { leave_silent_copy(); })),
+      detour_(std::make_unique<Detour>(
+          env::Env{env.clock, env.loop, env.disk, *hedge_, env.etcd, env.log},
+          [this] {
+            hedge_->stop();
+            dialer_.redial(0ns);
+            events_.on_close({"it is changing its route"});
+          })),
       dialer_({env.clock, env.loop, env.disk, *detour_, env.etcd, env.log},
               service_of(terms_.shard), kAcrossTheLink,
               {[this] { greet(); }, [this](const env::Message& message) { on_message(message); },
                [this](const Error& error) {
+                 hedge_->stop();
                  events_.on_close(error);
                  ++closes_;
                  too_large_.erase(this->node());
@@ -67,6 +72,7 @@ std::string StandbyLine::carrier() const { return detour_->carrier(); }
 
 void StandbyLine::aim_at(std::vector<std::string> nodes) {
   lookout_.stop();
+  hedge_->stop();
   nodes_ = std::move(nodes);
   home_ = nodes_.front();
   dialer_.aim_at(nodes_.front());
@@ -129,7 +135,24 @@ void StandbyLine::note_too_large(const proto::Refusal& refusal) {
   }
 }
 
+void StandbyLine::suspect_silence() {
+  if (nodes_.size() == 1 || !has_chosen_ || !carrier().empty()) return;
+  if (rule_holds("leave-a-silent-copy")) hedge_->ask(nodes_.back(), Lsn{last_held_.exact().lsn()});
+}
+
+void StandbyLine::leave_silent_copy() {
+  events_.on_close({"it is silent, also to the other copy"});
+  sick_ = node();
+  ranks_[node()] = {kUnusable, {}};
+  turn_to_next_copy(0ns);
+}
+
 void StandbyLine::try_next_copy(Nanos delay) {
+  hedge_->stop();
+  turn_to_next_copy(delay);
+}
+
+void StandbyLine::turn_to_next_copy(Nanos delay) {
   lookout_.stop();
   std::ranges::rotate(nodes_, nodes_.begin() + 1);
   dialer_.aim_at(nodes_.front());
@@ -145,12 +168,14 @@ std::vector<Way> StandbyLine::other_ways() {
 }
 
 void StandbyLine::take(const Way& way) {
+  hedge_->stop();
   events_.on_close({"its route is thin, and it is taking another"});
   if (way.carrier != carrier()) detour_->keep_to(way.carrier);
   way.node == node() ? dialer_.redial(0ns) : try_next_copy(0ns);
 }
 
 void StandbyLine::hang_up(const Error& reason) {
+  hedge_->stop();
   dialer_.redial(kRetryDelay);
   events_.on_close(reason);
 }
@@ -171,6 +196,7 @@ void StandbyLine::greet() {
 }
 
 void StandbyLine::on_message(const env::Message& message) {
+  hedge_->stop();
   auto parsed = wire::unpack<proto::ToSource>(message.head);
   if (!parsed) return hang_up({"the standby sent something that cannot be parsed"});
   if (parsed->has_ack() && !has_chosen_) {

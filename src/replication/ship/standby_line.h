@@ -1,7 +1,7 @@
 // The source's channel to a shard's standby: finds the copy that takes the stream, and greets it.
 // It takes a sound one that holds the committed cut at once, and else the better of the two. It
 // leaves a copy that is not in step as soon as the other is current and further on, and a way
-// that is thin as soon as another is known not to be.
+// that is thin as soon as another is known not to be. It leaves a silent copy on the other's word.
 #pragma once
 
 #include <set>
@@ -16,6 +16,7 @@
 namespace tidemark::ship {
 
 class Detour;
+class Hedge;
 
 class StandbyLine {
  public:
@@ -39,6 +40,8 @@ class StandbyLine {
   const ThinRoute& thin_route() const { return thin_route_; }
   void send(env::Message message) { dialer_.send(std::move(message)); }
   void hang_up(const Error& reason);
+  // The copy in use owes an answer, and has said nothing for too long. Call it again and again.
+  void suspect_silence();
   const std::string& node() const { return dialer_.node(); }
   // Since the last ack a copy has answered that cannot vouch for the image, and no other has.
   bool doubts_image() const { return has_heard_doubt_ && tried_in_vain_.size() >= nodes_.size(); }
@@ -58,8 +61,10 @@ class StandbyLine {
   void note_image(const proto::ToSource& message);
   void note_too_large(const proto::Refusal& refusal);
   void try_next_copy(Nanos delay);
+  void turn_to_next_copy(Nanos delay);  // Over the hedge's channel, if that has been answered.
   std::vector<Way> other_ways();
   void take(const Way& way);
+  void leave_silent_copy();
 
   Terms terms_;
   Events events_;
@@ -76,6 +81,7 @@ class StandbyLine {
   std::set<std::string> tried_in_vain_;
   bool has_heard_doubt_ = false;
   std::map<std::string, std::set<std::string>> too_large_;  // By each copy's last answer.
+  std::unique_ptr<Hedge> hedge_;
   std::unique_ptr<Detour> detour_;
   env::Dialer dialer_;
   Lookout lookout_;

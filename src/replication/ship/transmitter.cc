@@ -1,5 +1,7 @@
 #include "ship/transmitter.h"
 
+#include <ranges>
+
 #include "wire/extents.h"
 #include "wire/pack.h"
 
@@ -14,6 +16,7 @@ constexpr std::size_t kMostUpdates = 256;  // On top of those. A backlog then ha
 constexpr std::uint64_t kMaxBytesInFlight = 48 * kMiB;
 constexpr std::uint64_t kMaxPlainBytesInFlight = 48 * kMiB;  // A relay holds them unpacked.
 constexpr std::uint64_t kOutsiderLeadCuts = 1024;
+constexpr Nanos kSilenceMargin = 25ms;
 constexpr Nanos kHeldMemory = 5s;
 constexpr Nanos kTrickleDelay = 50ms;  // Usually a cut comes first.
 
@@ -134,6 +137,7 @@ void Transmitter::encode(Draft draft) {
   const bool is_calm = allowance_.is_open() && !feed_.is_behind();
   draft.head.set_may_wait(is_calm && !draft.cut);
   draft.head.set_wants_receipt(!is_calm || !are_acks_prompt());
+  const bool wants_receipt = draft.head.wants_receipt();
   const std::uint64_t reserved = draft.bytes;
   ++encoding_;
   in_flight_bytes_ += reserved;
@@ -152,23 +156,38 @@ void Transmitter::encode(Draft draft) {
         --encoding_;
         in_flight_bytes_ -= reserved;
         if (!message) return events_.on_error(message.error());
-        send(std::move(*message), batches, shared->bytes);
+        send(std::move(*message),
+             {.batches = batches, .plain_bytes = shared->bytes, .wants_receipt = wants_receipt});
         pump();
       }));
   env_.loop.post(lifetime_.guard([this] { pump(); }));
 }
 
-void Transmitter::send(env::Message message, std::uint64_t batches, std::uint64_t plain_bytes) {
-  const std::uint64_t bytes = message.head.size() + message.body.size();
-  in_flight_.push_back({batches, bytes, plain_bytes, env_.clock.steady()});
-  in_flight_bytes_ += bytes;
-  in_flight_plain_bytes_ += plain_bytes;
-  allowance_.on_sent(bytes);
+void Transmitter::send(env::Message message, InFlight batch) {
+  batch.bytes = message.head.size() + message.body.size();
+  batch.sent_at = env_.clock.steady();
+  in_flight_.push_back(batch);
+  in_flight_bytes_ += batch.bytes;
+  in_flight_plain_bytes_ += batch.plain_bytes;
+  allowance_.on_sent(batch.bytes);
   message.is_backlog = feed_.is_behind();
-  events_.send(std::move(message), plain_bytes);
+  events_.send(std::move(message), batch.plain_bytes);
+  if (batch.wants_receipt && !silence_timer_->is_set()) check_silence();
+}
+
+// An ack is no measure, as it waits for two disks.
+void Transmitter::check_silence() {
+  const auto owed =
+      std::ranges::find_if(in_flight_ | std::views::drop(received_), &InFlight::wants_receipt);
+  if (owed == in_flight_.end() || !least_round_trip_ || is_standby_full_) return;
+  const Nanos patience = *least_round_trip_ * 3 / 2 + kSilenceMargin;
+  const Nanos left = std::max(owed->sent_at, heard_at_) + patience - env_.clock.steady();
+  silence_timer_->set(left > 0ns ? left : patience);
+  if (left <= 0ns) events_.on_silence();
 }
 
 void Transmitter::note_received(std::uint64_t batches) {
+  heard_at_ = env_.clock.steady();
   for (; received_ < in_flight_.size() && in_flight_[received_].batches <= batches; ++received_) {
     if (lacks_a_receipt()) held_by_the_link_at_ = env_.clock.steady();
     const InFlight& batch = in_flight_[received_];

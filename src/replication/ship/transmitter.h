@@ -31,6 +31,7 @@ class Transmitter {
     Callback<Error> on_error;  // May destroy this object.
     std::move_only_function<dedup::Reach()> reach;
     Callback<std::uint64_t, Nanos> on_receipt;  // A batch's size and round trip.
+    Callback<> on_silence = [] {};  // Again and again, while a receipt is late and nothing comes.
   };
 
   // `worker` reads, searches and compresses. `finder` must have begun this channel there.
@@ -59,6 +60,7 @@ class Transmitter {
     std::uint64_t bytes = 0;
     std::uint64_t plain_bytes = 0;
     Nanos sent_at{};
+    bool wants_receipt = false;
   };
 
   std::uint64_t on_link_bytes() const { return in_flight_bytes_ - received_bytes_; }
@@ -68,7 +70,8 @@ class Transmitter {
   bool may_start_batch();
   bool has_outgrown_its_word() const;
   void encode(Draft draft);
-  void send(env::Message message, std::uint64_t batches, std::uint64_t plain_bytes);
+  void send(env::Message message, InFlight batch);
+  void check_silence();
 
   env::Env env_;
   bandwidth::Allowance& allowance_;
@@ -88,12 +91,14 @@ class Transmitter {
   std::uint64_t received_bytes_ = 0;
   std::optional<Nanos> least_round_trip_;
   Nanos last_ack_took_{};
+  Nanos heard_at_{};
   Nanos held_by_the_link_at_ = Nanos::min();
   std::uint64_t told_backlog_bytes_ = 0;  // In the last batch.
   bool is_standby_full_ = false;
   bool is_outsider_ = false;
   bool is_trickle_due_ = false;
   std::unique_ptr<env::Timer> trickle_timer_;
+  std::unique_ptr<env::Timer> silence_timer_ = env_.loop.timer([this] { check_silence(); });
   Lifetime lifetime_;
 };
 

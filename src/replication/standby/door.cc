@@ -16,6 +16,7 @@ using Sender = Replica::Sender;
 
 // Several cuts, and less than the owner's own site takes to give it up.
 constexpr Nanos kOwnersSilence = 200ms;
+constexpr Nanos kPartnersSilence = 50ms;  // One that has relayed within this needs no knock.
 
 }  // namespace
 
@@ -126,7 +127,7 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
     return pass_on(std::move(message), std::move(body));
   }
   if (!message.has_hello()) return;  // The rest of a stream that was refused.
-  if (message.hello().only_asks()) return say_if_current(caller, message.hello());
+  if (message.hello().only_asks()) return answer_question(caller, message.hello());
   const auto replica = admit(caller, message.hello());
   if (!replica) return refuse(caller, replica.error(), message.hello().layout());
   hang_up();
@@ -232,12 +233,28 @@ bool Door::vouches_for_image() const {
   return has_had_sender_ && replica.error().code == EAGAIN;
 }
 
-void Door::say_if_current(wire::CallerId caller, const ship::proto::Hello& hello) {
+void Door::answer_question(wire::CallerId caller, const ship::proto::Hello& hello) {
+  const std::uint64_t epoch = hello.epoch().number();
+  auto misses_partner = [this] {
+    return sender_ && sender_kind_ == Sender::kPartner &&
+           env_.clock.steady() - heard_at_ >= kPartnersSilence;
+  };
+  if (!hello.is_other_copy_sick() || !misses_partner() || knock_) {
+    return say_if_current(caller, epoch, false);
+  }
+  knock_.emplace(env_, callers_.peer(*sender_).name, shard_.name, [=, this](bool is_silent) {
+    knock_.reset();
+    say_if_current(caller, epoch, is_silent && misses_partner());
+  });
+}
+
+void Door::say_if_current(wire::CallerId caller, std::uint64_t epoch, bool is_partner_silent) {
   ship::proto::ToSource message;
   ship::proto::Refusal& answer = *message.mutable_refusal();
+  answer.set_is_brief(is_partner_silent);
   if (const auto replica = events_.replica(); replica && vouches_for_image()) {
     const ship::proto::Progress& held = (*replica)->inbox().durable();
-    if (held.epoch() == hello.epoch().number() && ship::is_exact(held) && !(*replica)->is_sick()) {
+    if (held.epoch() == epoch && ship::is_exact(held) && !(*replica)->is_sick()) {
       answer.set_current_at(held.exact().lsn());
     }
   }

@@ -10,6 +10,7 @@
 
 #include "config/config.h"
 #include "ship/entrance.h"
+#include "standby/knock.h"
 #include "standby/replica.h"
 #include "wire/callers.h"
 
@@ -50,7 +51,8 @@ class Door {
   void on_request(wire::CallerId caller, ship::proto::ToStandby message, Bytes body);
   Result<Replica*> admit(wire::CallerId caller, const ship::proto::Hello& hello);
   bool vouches_for_image() const;
-  void say_if_current(wire::CallerId caller, const ship::proto::Hello& hello);
+  void answer_question(wire::CallerId caller, const ship::proto::Hello& hello);
+  void say_if_current(wire::CallerId caller, std::uint64_t epoch, bool is_partner_silent);
   void refuse(wire::CallerId caller, const Error& reason, const ship::proto::Layout& offered = {});
 
   env::Env env_;
@@ -70,6 +72,7 @@ class Door {
   ship::proto::Mandate mandate_;                       // These two, if it is a stand-in.
   std::optional<ship::proto::Progress> stood_in_to_;
   std::string last_refusal_;
+  std::optional<Knock> knock_;
   ship::Entrance entrance_;
   wire::Callers<ship::proto::ToStandby> callers_;
 };
