@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "bandwidth/horizon.h"
+#include "base/rules.h"
 #include "wire/extents.h"
 #include "wire/pack.h"
 
@@ -59,7 +61,9 @@ Transmitter::Transmitter(env::Env env, Outbox& outbox, bandwidth::Allowance& all
       worker_(worker),
       finder_(finder),
       events_(std::move(events)),
+      store_(outbox.store()),
       feed_(outbox, std::move(start)),
+      horizon_(std::make_unique<bandwidth::Horizon>()),
       standby_clock_(standby_clock),
       effort_(env.clock.steady()),
       slowness_(env.clock.boot(), feed_.waiting_bytes()),
@@ -68,7 +72,10 @@ Transmitter::Transmitter(env::Env env, Outbox& outbox, bandwidth::Allowance& all
         pump();
       })) {}
 
+Transmitter::~Transmitter() = default;
+
 void Transmitter::pump() {
+  horizon_->note_written(std::to_underlying(store_.head()), env_.clock.steady());
   while (may_start_batch()) {
     is_trickle_due_ = false;
     trickle_timer_->cancel();
@@ -79,7 +86,7 @@ void Transmitter::pump() {
     };
     const std::uint64_t room =
         std::min(allowance_.room_bytes(on_link_bytes()), kMaxBytesInFlight - in_flight_bytes_);
-    feed_.next(allowance_.step_bytes(), on_draft, room);
+    feed_.next(std::min(allowance_.step_bytes(), room_before_horizon()), on_draft, room);
   }
   if (has_outgrown_its_word()) encode(feed_.without_data());
   slowness_.note(encoding_ > 0 || feed_.awaits_disk(), env_.clock.boot(),
@@ -104,6 +111,14 @@ bool Transmitter::are_acks_prompt() const {
          std::max(last_ack_took_, unreceived_for()) <= *least_round_trip_ + *least_round_trip_ / 4;
 }
 
+// The leader puts a longer backlog in order.
+std::uint64_t Transmitter::room_before_horizon() {
+  const bool is_all_received = encoding_ == 0 && received_ == in_flight_.size();
+  const std::uint64_t room = horizon_->room(std::to_underlying(feed_.position()));
+  if (room == UINT64_MAX || (room == 0 && is_all_received) || feed_.is_behind()) return UINT64_MAX;
+  return room;
+}
+
 bool Transmitter::may_start_batch() {
   if (lacks_a_receipt()) return false;
   if (is_standby_full_ || encoding_ >= kMaxEncoding || in_flight_.size() >= kMaxBatchesInFlight ||
@@ -117,6 +132,7 @@ bool Transmitter::may_start_batch() {
     if (!trickle_timer_->is_set()) trickle_timer_->set(kTrickleDelay);
     return false;
   }
+  if (room_before_horizon() == 0) return false;
   if (allowance_.may_send(on_link_bytes())) return true;
   if (encoding_ == 0) held_by_the_link_at_ = env_.clock.steady();
   return false;
@@ -138,6 +154,7 @@ void Transmitter::encode(Draft draft) {
   draft.head.set_may_wait(is_calm && !draft.cut);
   draft.head.set_wants_receipt(!is_calm || !are_acks_prompt());
   const bool wants_receipt = draft.head.wants_receipt();
+  const Lsn end{draft.head.after().exact().lsn()};
   const std::uint64_t reserved = draft.bytes;
   ++encoding_;
   in_flight_bytes_ += reserved;
@@ -156,8 +173,10 @@ void Transmitter::encode(Draft draft) {
         --encoding_;
         in_flight_bytes_ -= reserved;
         if (!message) return events_.on_error(message.error());
-        send(std::move(*message),
-             {.batches = batches, .plain_bytes = shared->bytes, .wants_receipt = wants_receipt});
+        send(std::move(*message), {.batches = batches,
+                                   .plain_bytes = shared->bytes,
+                                   .end = end,
+                                   .wants_receipt = wants_receipt});
         pump();
       }));
   env_.loop.post(lifetime_.guard([this] { pump(); }));
@@ -194,6 +213,7 @@ void Transmitter::note_received(std::uint64_t batches) {
     received_bytes_ += batch.bytes;
     const Nanos round_trip = env_.clock.steady() - batch.sent_at;
     least_round_trip_ = std::min(round_trip, least_round_trip_.value_or(round_trip));
+    horizon_->note_received(std::to_underlying(batch.end), round_trip, env_.clock.steady());
     allowance_.on_delivered(batch.bytes, round_trip);
     events_.on_receipt(batch.bytes, round_trip);
   }

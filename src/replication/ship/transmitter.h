@@ -17,6 +17,10 @@
 #include "ship/peer_clock.h"
 #include "ship/slowness.h"
 
+namespace tidemark::bandwidth {
+class Horizon;
+}
+
 namespace tidemark::ship {
 
 // A shard that is left behind can still join with the committed cut. A far host learns of its cut
@@ -38,6 +42,7 @@ class Transmitter {
   Transmitter(env::Env env, Outbox& outbox, bandwidth::Allowance& allowance, env::Worker& worker,
               const env::Loan<dedup::Finder>& finder, proto::Progress start,
               const PeerClock& standby_clock, Events events);
+  ~Transmitter();
 
   // Call whenever there may be something to send, or room to send it.
   void pump();
@@ -60,6 +65,7 @@ class Transmitter {
     std::uint64_t bytes = 0;
     std::uint64_t plain_bytes = 0;
     Nanos sent_at{};
+    Lsn end{};
     bool wants_receipt = false;
   };
 
@@ -67,6 +73,7 @@ class Transmitter {
   void note_received(std::uint64_t batches);
   Nanos unreceived_for() const;
   bool are_acks_prompt() const;
+  std::uint64_t room_before_horizon();
   bool may_start_batch();
   bool has_outgrown_its_word() const;
   void encode(Draft draft);
@@ -78,7 +85,9 @@ class Transmitter {
   env::Worker& worker_;
   const env::Loan<dedup::Finder>& finder_;
   Events events_;
+  const store::Store& store_;
   Feed feed_;
+  std::unique_ptr<bandwidth::Horizon> horizon_;
   const PeerClock& standby_clock_;
   std::shared_ptr<Compressor> compressor_ = std::make_shared<Compressor>();
   Effort effort_;
