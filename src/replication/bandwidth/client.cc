@@ -148,8 +148,8 @@ void Client::on_grant(const env::Message& message) {
   const auto grant = wire::unpack<proto::Grant>(message.head);
   if (!grant || !allowances_.contains(grant->shard())) return;
   cap_ = grant->group_cap();
-  allowances_[grant->shard()]->set_share(
-      {grant->window_bytes(), grant->bytes_per_second(), grant->is_open()});
+  allowances_[grant->shard()]->set_share({grant->window_bytes(), grant->bytes_per_second(),
+                                          grant->is_open(), grant->is_nearly_full()});
 }
 
 }  // namespace tidemark::bandwidth

@@ -26,8 +26,9 @@ class Allowance {
 
   // If not, on_more follows, or the caller's own acknowledgements will make room.
   bool may_send(std::uint64_t in_flight_bytes);
-  // A batch size that does not overshoot the share by much.
   bool is_open() const { return share_.is_open; }
+  bool is_nearly_full() const { return share_.is_nearly_full; }
+  // A batch size that does not overshoot the share by much.
   std::uint64_t step_bytes() const;
   // What may be sent in one go. Nothing under a cap, where only steps keep to the rate.
   std::uint64_t room_bytes(std::uint64_t in_flight_bytes) const;

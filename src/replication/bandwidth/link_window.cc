@@ -1,6 +1,7 @@
 #include "bandwidth/link_window.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidemark::bandwidth {
 namespace {
@@ -21,7 +22,29 @@ constexpr int kSamplesBeforeNewBase = 12;
 constexpr double kMostWhenClear = 6;
 constexpr double kMostWhenQueued = 2;
 
+constexpr Nanos kLeastQueue = 5ms;
+constexpr double kNearlyFull = 0.6;  // Of the capacity.
+constexpr std::uint64_t kSamplesOfCaution = 80;
+constexpr std::uint64_t kSamplesToForgetCapacity = 5000;
+
 }  // namespace
+
+bool LinkWindow::is_nearly_full() const {
+  if (samples_ < kSamplesOfCaution) return true;
+  return capacity_ > 0 && std::ranges::max(rates_) >= kNearlyFull * capacity_;
+}
+
+void LinkWindow::learn_capacity(Nanos round_trip) {
+  const bool is_late = round_trip - base_round_trip_ > kLeastQueue;
+  ++samples_;
+  if (std::exchange(was_late_, is_late) && is_late) {
+    capacity_ = std::ranges::max(rates_);
+    full_at_sample_ = samples_;
+  } else if (std::ranges::min(rates_) > capacity_ ||
+             samples_ - full_at_sample_ > kSamplesToForgetCapacity) {
+    capacity_ = 0;
+  }
+}
 
 void LinkWindow::add_delivered(std::uint64_t bytes, Nanos round_trip, Nanos now) {
   if (round_trip <= 0ns) return;
@@ -40,6 +63,7 @@ void LinkWindow::end_sample(double bytes_per_second, Nanos round_trip) {
   const bool is_rising = !rates_.empty() && bytes_per_second > kRise * std::ranges::max(rates_);
   rates_.push_back(bytes_per_second);
   if (rates_.size() > kSamplesKept) rates_.pop_front();
+  learn_capacity(round_trip);
   const double pipe = std::ranges::max(rates_) * to_seconds(base_round_trip_ + kControlDelay);
 
   if (round_trip - base_round_trip_ <= base_round_trip_ / 3 + 3ms) {

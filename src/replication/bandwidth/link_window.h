@@ -20,14 +20,22 @@ class LinkWindow {
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(window_bytes_); }
   // One late sample may be just a busy host.
   bool has_standing_queue() const { return queued_samples_ > 1; }
+  // It carries most of what it did when it was last full. A new leader first assumes so, as an
+  // overflow costs far more than needless care.
+  bool is_nearly_full() const;
 
  private:
   void end_sample(double bytes_per_second, Nanos round_trip);
+  void learn_capacity(Nanos round_trip);
 
   double window_bytes_ = 4 * kMiB;
   Nanos base_round_trip_ = Nanos::max();
   int queued_samples_ = 0;  // Each counts the latest run of them.
   int clear_samples_ = 0;
+  std::uint64_t samples_ = 0;
+  std::uint64_t full_at_sample_ = 0;
+  bool was_late_ = false;     // The last sample.
+  double capacity_ = 0;       // In bytes a second. Zero if it has not been full lately.
   std::deque<double> rates_;  // Of the last few samples, in bytes a second.
   Nanos sample_start_{};
   std::uint64_t sample_bytes_ = 0;

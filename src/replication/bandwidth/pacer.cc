@@ -78,7 +78,10 @@ void Pacer::grant() {
   // With no backlog there is nothing to put in order, and a window would only delay a rise in load.
   const bool is_open =
       !link_.has_standing_queue() && std::ranges::none_of(demands, &Demand::is_behind);
-  for (Share& share : shares) share.is_open = is_open;
+  for (Share& share : shares) {
+    share.is_open = is_open;
+    share.is_nearly_full = cap_ == 0 && link_.is_nearly_full();
+  }
 
   auto share = shares.begin();
   for (auto& [shard, member] : members_) {
@@ -89,6 +92,7 @@ void Pacer::grant() {
       grant.set_window_bytes(share->window_bytes);
       grant.set_bytes_per_second(share->bytes_per_second);
       grant.set_is_open(share->is_open);
+      grant.set_is_nearly_full(share->is_nearly_full);
       grant.set_group_cap(cap_);
       callers_.send(member.caller, wire::pack(grant));
     }

@@ -98,6 +98,7 @@ std::vector<Share> share_out(const std::vector<Demand>& demands, std::uint64_t l
 
 bool is_worth_granting(const Share& granted, const Share& next) {
   return next.bytes_per_second != granted.bytes_per_second || next.is_open != granted.is_open ||
+         next.is_nearly_full != granted.is_nearly_full ||
          !is_near(granted.window_bytes, next.window_bytes);
 }
 

@@ -20,6 +20,7 @@ struct Share {
   std::uint64_t window_bytes = 0;      // A shard starts a batch only with less than this in flight.
   std::uint64_t bytes_per_second = 0;  // Zero: no limit.
   bool is_open = false;                // The window does not hold back a shard that is not behind.
+  bool is_nearly_full = false;         // The link is, so the shard keeps to its horizon.
   friend bool operator==(const Share&, const Share&) = default;
 };
 

@@ -135,6 +135,12 @@ Status Receiver::take(proto::Batch head, Bytes body) {
   if (arrived_bytes_ > kMaxArrivedBytes || arrived_.size() >= kMaxArrivedBatches) {
     return fail("the source sent far more than was acknowledged");
   }
+  if (head.wants_receipt() && head.after().has_cut() && appended_ + gathered_ < arrived_count_) {
+    // Earlier batches wait, perhaps for the disk. This names none, and shows that the copy runs.
+    proto::ToSource sign_of_life;
+    sign_of_life.set_receipt(0);
+    events_.send(wire::pack(sign_of_life));
+  }
   ++arrived_count_;
   ++gathered_;
   gathered_bytes_ += pieces->data_bytes;

@@ -3,7 +3,6 @@
 #include <ranges>
 
 #include "bandwidth/horizon.h"
-#include "base/rules.h"
 #include "wire/extents.h"
 #include "wire/pack.h"
 
@@ -111,10 +110,12 @@ bool Transmitter::are_acks_prompt() const {
          std::max(last_ack_took_, unreceived_for()) <= *least_round_trip_ + *least_round_trip_ / 4;
 }
 
-// The leader puts a longer backlog in order.
+// On a link with room, late receipts come from busy hosts, and waiting for them would only add to
+// the lag. The leader puts a longer backlog in order.
 std::uint64_t Transmitter::room_before_horizon() {
+  if (!allowance_.is_nearly_full()) return UINT64_MAX;
   const bool is_all_received = encoding_ == 0 && received_ == in_flight_.size();
-  const std::uint64_t room = horizon_->room(std::to_underlying(feed_.position()));
+  const std::uint64_t room = horizon_->room(std::to_underlying(feed_.position()), unreceived_for());
   if (room == UINT64_MAX || (room == 0 && is_all_received) || feed_.is_behind()) return UINT64_MAX;
   return room;
 }
