@@ -92,7 +92,7 @@ TEST(KnownBug, ASwitchoverChoosesNoCopyThatAReloadGivesUp) {
 }
 
 TEST(KnownBug, ASiteThatIsSlowAllOverKeepsALeader) {
-  Cluster cluster(1);
+  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
   ASSERT_OK(cluster.start(kLight));
   cluster.run_for(2s);
   cluster.network().inside_sites().delay = {38ms, 42ms};
@@ -101,7 +101,7 @@ TEST(KnownBug, ASiteThatIsSlowAllOverKeepsALeader) {
   for (Nanos passed{}; passed < 40s; passed += 8ms) {
     for (const auto& [name, part] : cluster.hosts().parts()) {
       Client& client = cluster.traffic().client("east", name);
-      if (client.is_ready()) client.read({0, 0, 512});
+      if (client.is_ready()) client.write({0, 0, 512}, false);
     }
     cluster.run_for(8ms);
   }

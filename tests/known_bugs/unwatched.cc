@@ -11,7 +11,7 @@ TEST(KnownBug, AFarHostOfTwoHoldsNoImageBack) {
   cluster.machine("east-" + far).timing().network = 600ms;
   for (Nanos passed{}; passed < 36s; passed += 20ms) {
     Client& client = cluster.traffic().client("east", "s" + far);
-    if (client.is_ready()) client.read({0, 0, 512});
+    if (client.is_ready()) client.write({0, 0, 512}, false);
     cluster.run_for(20ms);
   }
   SCOPED_TRACE("the promise");
@@ -31,7 +31,7 @@ TEST(KnownBug, AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut) {
   Lifetime lifetime;
   std::function<void()> read = [&] {
     Client& client = cluster.traffic().client("east", shard);
-    if (client.is_ready()) client.read({0, 0, 512});
+    if (client.is_ready()) client.write({0, 0, 512}, false);
     cluster.world().after(8ms, lifetime.guard([&] { read(); }));
   };
   read();

@@ -290,11 +290,14 @@ void Frontend::append(Change& change, std::optional<cut::Ticket> ticket) {
 // Whatever a read shows may be depended on, so it must be as safe as an answered write.
 void Frontend::await_showable(const Extent& extent, Callback<Status> done) {
   if (store_ == nullptr) return done(std::unexpected(closed_because_));
-  const auto ticket = rule_holds("hold-reads") ? sequence() : std::nullopt;
   const Lsn safe = rule_holds("mirror-before-showing") ? answerable() : store_->durable();
   const auto shown = std::find_if(pending_.rbegin(), pending_.rend(), [&](const Pending& write) {
     return overlap(write.extent, extent);
   });
+  // To show an answered write again tells nobody anything, so no cut need hold that.
+  const bool may_be_news =
+      shown != pending_.rend() || (held_writes_ > 0 && rule_holds("hold-reads-of-held-writes"));
+  const auto ticket = may_be_news && rule_holds("hold-reads") ? sequence() : std::nullopt;
   if (shown == pending_.rend() || shown->until <= safe) {
     return answer_under_lease({{}, {}, ticket, std::move(done)});
   }
@@ -351,7 +354,13 @@ void Frontend::answer_under_lease(Pending pending) {
 
 void Frontend::answer(Pending pending) {
   if (!pending.ticket || gate_->may_reply(*pending.ticket)) return pending.done({});
-  gate_->hold(*pending.ticket, [done = std::move(pending.done)]() mutable { done({}); });
+  const int writes = pending.extent.length > 0 ? 1 : 0;
+  held_writes_ += writes;
+  gate_->hold(*pending.ticket,
+              [self = shared_from_this(), writes, done = std::move(pending.done)]() mutable {
+                self->held_writes_ -= writes;
+                done({});
+              });
 }
 
 void Frontend::close(const Error& reason) {

@@ -103,6 +103,7 @@ class Frontend : public std::enable_shared_from_this<Frontend> {
   std::deque<Blocked> blocked_;    // Waiting for room, or for a turn. The NBD server bounds them.
   std::deque<Pending> pending_;    // In journal order.
   std::vector<Pending> unleased_;  // They wait only for the lease.
+  int held_writes_ = 0;            // By a cut. They have left pending_, but are not answered yet.
 };
 
 }  // namespace tidemark::source

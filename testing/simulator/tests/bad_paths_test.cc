@@ -16,17 +16,20 @@ class BadPaths : public testing::Test {
   }
 
   // A reply falls into every window of a cut.
-  void keep_reading(const std::string& node) {
+  void keep_busy(const std::string& node) {
     Client& client = cluster->traffic().client("east", "s" + node.substr(5));
-    if (client.is_ready()) client.read({0, 0, 512});
-    cluster->world().after(8ms, lifetime.guard([this, node] { keep_reading(node); }));
+    if (client.is_ready()) {
+      client.write({0, 0, 512}, false);
+      client.read({0, 0, 512});
+    }
+    cluster->world().after(8ms, lifetime.guard([this, node] { keep_busy(node); }));
   }
 
   void cut_off_from_its_peers(const std::string& node) {
     for (const std::string& other : cluster->config().nodes_of("east")) {
       if (other != node) cluster->network().partition(node, other);
     }
-    keep_reading(node);
+    keep_busy(node);
   }
 
   void expect_the_whole_image_to_go_on(Nanos longest_lag = 25s) {
@@ -49,21 +52,21 @@ class BadPaths : public testing::Test {
 TEST_F(BadPaths, AHostWhoseNetworkAdds50Milliseconds) {
   start({});
   cluster->machine(follower).timing().network = 50ms;
-  keep_reading(follower);
+  keep_busy(follower);
   expect_the_whole_image_to_go_on();
 }
 
 TEST_F(BadPaths, AHostWhoseNetworkAdds600Milliseconds) {
   start({});
   cluster->machine(follower).timing().network = 600ms;
-  keep_reading(follower);
+  keep_busy(follower);
   expect_the_whole_image_to_go_on();
 }
 
 TEST_F(BadPaths, AnUnmirroredHostWhoseNetworkAdds30MillisecondsMissesNoPatientCut) {
   start({.mirrors = config::Mirrors::kOff});
   cluster->machine(follower).timing().network = 30ms;
-  keep_reading(follower);
+  keep_busy(follower);
   expect_the_whole_image_to_go_on(12s);
 }
 
@@ -106,9 +109,23 @@ TEST_F(BadPaths, ALeaderOnASlowNetworkGivesUpThoughItsSiteWasJustStarved) {
   cluster->run_for(3s);
   leader = cluster->fresh_status("east").leader;
   cluster->machine(leader).timing().network = 20ms;
-  for (const std::string& node : nodes) keep_reading(node);
+  for (const std::string& node : nodes) keep_busy(node);
   cluster->run_for(10s);
   EXPECT_NE(cluster->world().etcd("east").get("leader").value, leader);
+}
+
+TEST_F(BadPaths, ReadsOfAnsweredDataCostNoCutInASiteThatIsSlowAllOver) {
+  start({});
+  cluster->network().inside_sites().delay = {38ms, 42ms};
+  cluster->world().etcd("east").faults().latency = {38ms, 42ms};
+  for (Nanos passed{}; passed < 40s; passed += 8ms) {
+    for (const auto& [name, part] : cluster->hosts().parts()) {
+      Client& client = cluster->traffic().client("east", name);
+      if (client.is_ready()) client.read({0, 0, 512});
+    }
+    cluster->run_for(8ms);
+  }
+  EXPECT_LT(cluster->fresh_status("west").lag.value_or(1h), 30s);
 }
 
 TEST_F(BadPaths, CutsTakeTheShortWayAgainOnceItIsBack) {

@@ -51,6 +51,47 @@ TEST_F(FrontendTest, NeitherAPlainWriteNorAReadOfItIsAnsweredUntilItIsDurable) {
   EXPECT_EQ(answers, "flush write new");
 }
 
+// A cut that holds every reply for as long as the gate lives.
+struct HoldingGate final : cut::Gate {
+  ~HoldingGate() override {
+    for (Callback<>& reply : held) reply();
+  }
+  cut::Ticket sequence() override { return {}; }
+  bool may_reply(cut::Ticket /*ticket*/) override { return false; }
+  void hold(cut::Ticket /*ticket*/, Callback<> reply) override { held.push_back(std::move(reply)); }
+  std::optional<Lsn> first_undecided() const override { return std::nullopt; }
+  void withdraw_before(Lsn /*lsn*/) override {}
+  void raise_number(std::uint64_t /*number*/) override {}
+
+  std::vector<Callback<>> held;
+};
+
+// hold-reads, hold-reads-of-held-writes
+TEST_F(FrontendTest, ACutHoldsAReadOnlyIfItShowsAWriteThatIsNotAnswered) {
+  takeover::SwitchedGate gate([this] { return store->durable(); });
+  start(kMiB, &gate);
+  const auto log = frontend->open(kLog);
+  const auto note = [this](const Result<Bytes>& data) { answers += data.value_or("?") + " "; };
+  log->write(0, "old", false, noted("first"));
+  world.run_for(1s);
+  gate.join(std::make_unique<HoldingGate>());
+  log->read(0, 3, note);
+  world.run_for(1s);
+  EXPECT_EQ(answers, "first old ");
+
+  machine.timing().disk = fake::kHung;
+  log->write(0, "new", false, noted("second"));
+  log->read(0, 3, note);
+  world.run_for(1s);
+  machine.timing().disk = {};
+  world.run_for(1s);
+  log->read(0, 2, note);
+  world.run_for(1s);
+  EXPECT_EQ(answers, "first old ");
+  gate.leave();
+  EXPECT_EQ(answers, "first old second new ne ");
+}
+
 // witness-before-answering
 TEST_F(FrontendTest, DamageToAWriteThatWasJustAnsweredOrShownDoesNotPassForATear) {
   for (const bool is_shown : {false, true}) {
