@@ -62,6 +62,7 @@ void Connection::lend(auto& worker, bool reads, auto work, auto done) {
 }
 
 Connection::Heard Connection::heard() const {
+  if (lane_) return {lane_->bytes_heard(), lane_->heard_at()};
   return loan_ ? loan_->before : Heard{tls_->bytes_heard(), tls_->arrival()};
 }
 
@@ -81,7 +82,7 @@ void Connection::shake_hands() {
 }
 
 void Connection::on_handshake_step(const Result<bool>& is_done) {
-  limit_packets();
+  tls_->set_packet_bytes(packet_limit());
   const auto is_flushed = tls_->push();  // After a failure, this sends the alert.
   if (!is_done) return end(is_done.error());
   if (!*is_done) {
@@ -139,6 +140,21 @@ void Connection::let_stream_gather() {
   setsockopt(socket_->descriptor(), SOL_SOCKET, SO_RCVLOWAT, &least_bytes, sizeof least_bytes);
 }
 
+void Connection::open_lane(env::LaneEvents events) {
+  CHECK(!loan_ && !lane_);
+  lifetime_.renew();  // Cancels its waits for the socket.
+  gather_timer_.reset();
+  recent_frames_ = 0;
+  let_stream_gather();  // It no longer does.
+  for (Bytes& piece : std::exchange(pieces_, {})) tls_->enqueue(std::move(piece));
+  writing_ = Writing::kIdle;
+  lane_ = std::make_unique<LaneStream>(
+      transport_.clock, transport_.reactor, transport_.lane_threads, *socket_, *tls_,
+      LaneStream::Events{[this](Frame frame) { owner_->on_frame(*this, std::move(frame)); },
+                         [this](Error error) { end(std::move(error)); }},
+      std::move(events));
+}
+
 bool Connection::has_heard() {
   if (!tls_) return false;
   if (loan_ && loan_->reads) return true;  // The wait is ours, not the peer's.
@@ -161,6 +177,7 @@ void Connection::read_soon() {
 }
 
 void Connection::read_slice() {
+  if (lane_) return;
   const std::weak_ptr alive = alive_;
   FrameParser& parser = *parser_;
   is_read_due_ = false;
@@ -177,7 +194,7 @@ void Connection::read_slice() {
       frame.message.arrived = tls_->arrival();
       const bool has_more = tls_->has_read_ahead();
       owner_->on_frame(*this, std::move(frame));  // What it sends may begin a loan.
-      if (alive.expired()) return;
+      if (alive.expired() || lane_) return;
       if (!has_more) return wait_to_read();  // Saves a read that finds nothing.
       spent += kFrameCostBytes;
       continue;
@@ -230,7 +247,7 @@ void Connection::send(Frame frame) {
 }
 
 void Connection::refuse(const std::string& reason) {
-  CHECK(!loan_);
+  CHECK(!loan_ && !lane_);
   enqueue({.kind = FrameKind::kRefusal, .message = {reason.substr(0, kMaxControlBytes)}});
   for (Bytes& piece : pieces_) tls_->enqueue(std::move(piece));
   std::ignore = tls_->push();
@@ -246,21 +263,22 @@ std::size_t Connection::limit_later_packets() {
   return transport_.black_holes.note(far_end(), loosest_limit_, transport_.clock.steady());
 }
 
-void Connection::limit_packets() {
+std::size_t Connection::packet_limit() {
   const BlackHoles& holes = transport_.black_holes;
   const std::size_t limit = holes.empty()
                                 ? BlackHoles::kNoLimit
                                 : holes.packet_bytes(far_end(), transport_.clock.steady());
-  tls_->set_packet_bytes(limit);
   if (writing_ != Writing::kNotYet) loosest_limit_ = std::max(loosest_limit_, limit);
+  return limit;
 }
 
 void Connection::write() {
+  if (lane_) return lane_->send_encoded(std::exchange(pieces_, {}), packet_limit());
   writing_ = Writing::kDue;
   if (loan_) return;
   for (Bytes& piece : pieces_) tls_->enqueue(std::move(piece));
   pieces_.clear();
-  limit_packets();
+  tls_->set_packet_bytes(packet_limit());
   if (tls_->queued_bytes() < kJobBytes) return note_push(tls_->push());
   lend(
       transport_.crew, false, [&tls = *tls_] { return tls.push(); },

@@ -15,6 +15,7 @@
 #include "os/black_holes.h"
 #include "os/frame.h"
 #include "os/introducer.h"
+#include "os/lane_stream.h"
 #include "os/reactor.h"
 #include "os/tcp_flow.h"
 #include "os/tls_stream.h"
@@ -34,6 +35,7 @@ struct Transport {
   const config::Config* config = nullptr;
   Beats beats;
   BlackHoles black_holes;
+  LaneThreads lane_threads;
 };
 
 class Connection {
@@ -68,6 +70,10 @@ class Connection {
   bool loses_large_packets() const { return path_.is_convinced(flow()); }
   std::size_t limit_later_packets();  // Gives the limit.
   const env::Peer& peer() const { return peer_; }
+
+  // Call it first thing in on_frame(). The connection is always idle from then on.
+  void open_lane(env::LaneEvents events);
+  LaneStream* lane() const { return lane_.get(); }
 
   void enqueue(Frame frame);
   void flush();  // A few bytes go at once; more go later.
@@ -115,7 +121,7 @@ class Connection {
   void read_in_job();
 
   BlackHoles::Peer far_end() const;
-  void limit_packets();
+  std::size_t packet_limit();
   void write();
   void note_push(const Result<bool>& is_unblocked);
   void go_on_writing();
@@ -132,6 +138,7 @@ class Connection {
   std::shared_ptr<TlsStream> tls_;
   std::shared_ptr<FrameParser> parser_ = std::make_shared<FrameParser>();
   std::optional<Loan> loan_;
+  std::unique_ptr<LaneStream> lane_;  // If there is one, only it reads and writes.
   std::unique_ptr<env::Timer> greeting_timer_;
   std::optional<Congestion> bulk_;
   BlackHoleWatch path_;

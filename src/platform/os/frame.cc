@@ -1,6 +1,5 @@
 #include "os/frame.h"
 
-#include <bit>
 #include <boost/endian/buffers.hpp>
 #include <cstring>
 
@@ -35,11 +34,23 @@ Bytes encode_preamble(std::uint32_t version) {
 }
 
 Bytes encode_header(const FrameHeader& header) {
+  Bytes bytes;
+  append_header(bytes, header);
+  return bytes;
+}
+
+void append_header(Bytes& to, const FrameHeader& header) {
   WireHeader wire{.kind = header.kind};
   wire.number = header.number;
   wire.head_bytes = header.head_bytes;
   wire.body_bytes = header.body_bytes;
-  return bytes_of(wire);
+  to.append(reinterpret_cast<const char*>(&wire), sizeof wire);
+}
+
+FrameHeader read_header(ByteView bytes) {
+  WireHeader wire{};
+  std::memcpy(&wire, bytes.data(), sizeof wire);
+  return {wire.kind, wire.number.value(), wire.head_bytes.value(), wire.body_bytes.value()};
 }
 
 FrameHeader header_of(const Frame& frame) {
@@ -91,12 +102,11 @@ Status FrameParser::check_preamble() const {
 }
 
 Status FrameParser::decode_header() {
-  const auto wire = std::bit_cast<WireHeader>(fixed_);
-  header_ = {wire.kind, wire.number.value(), wire.head_bytes.value(), wire.body_bytes.value()};
-  if (wire.kind < FrameKind::kMessage || wire.kind > FrameKind::kWiden) {
-    return fail("the peer sent a frame of unknown kind {}", std::to_underlying(wire.kind));
+  header_ = read_header({fixed_.data(), fixed_.size()});
+  if (header_.kind < FrameKind::kMessage || header_.kind > FrameKind::kWiden) {
+    return fail("the peer sent a frame of unknown kind {}", std::to_underlying(header_.kind));
   }
-  const auto limit = wire.kind == FrameKind::kMessage ? env::kMaxMessageBytes : kMaxControlBytes;
+  const auto limit = header_.kind == FrameKind::kMessage ? env::kMaxMessageBytes : kMaxControlBytes;
   if (header_.payload_bytes() <= limit) return {};
   return fail("the peer sent a frame of {} bytes; the limit is {}", header_.payload_bytes(), limit);
 }

@@ -18,7 +18,8 @@ enum class FrameKind : std::uint8_t {
   kWelcome,
   kRefusal,
   kKeepAlive,
-  kWiden
+  kWiden,
+  kLane  // Only for a LaneStream.
 };
 
 struct FrameHeader {
@@ -47,6 +48,8 @@ inline std::uint64_t size_of(const env::Message& message) {
 // Each end sends this before its first frame.
 Bytes encode_preamble(std::uint32_t version = kChannelVersion);
 Bytes encode_header(const FrameHeader& header);
+void append_header(Bytes& to, const FrameHeader& header);
+FrameHeader read_header(ByteView bytes);  // Unchecked. It has at least FrameHeader::kBytes.
 FrameHeader header_of(const Frame& frame);
 
 // Says where the next bytes belong, so that a payload is decrypted straight into its message.

@@ -127,6 +127,27 @@ bool StripedChannel::is_taken() const {
   return !stripes_.empty() && stripes_.front().connection->is_established();
 }
 
+// The peer chose the options of an accepted channel.
+void StripedChannel::open_lane(env::LaneEvents events) {
+  if (!open_) return;
+  if (hello_.bulk()) return close_soon({"a bulk channel has no lane"});
+  stripes_.front().connection->open_lane(std::move(events));
+  stripes_.front().writing_bytes = 0;
+  dispatch();
+}
+
+LaneStream* StripedChannel::lane() const {
+  return stripes_.empty() ? nullptr : stripes_.front().connection->lane();
+}
+
+void StripedChannel::send_frame(ByteView head, ByteView body) {
+  if (lane() != nullptr) lane()->send_frame(head, body);
+}
+
+void StripedChannel::stop_answering() {
+  if (lane() != nullptr) lane()->stop_answering();
+}
+
 // The first that is prompt, so that the later ones take only what the earlier cannot. A backlog
 // waits for any that is not blocked: spread thinly, it would leave in bursts and overflow the link.
 StripedChannel::Choice StripedChannel::choose_stripe(std::uint64_t bytes) {

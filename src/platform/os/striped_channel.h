@@ -22,7 +22,9 @@ struct StripeLimits {
 // Of a hello or a welcome.
 Status take_introduction(Transport& transport, const env::Peer& peer, const Frame& frame);
 
-class StripedChannel final : public env::Channel, private Connection::Owner {
+class StripedChannel final : public env::Channel,
+                             public env::LaneCarrier,
+                             private Connection::Owner {
  public:
   StripedChannel(Transport& transport, StripeLimits limits, Hello hello, env::Peer peer);
 
@@ -40,6 +42,10 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
   bool is_taken() const override;
   void set_events(env::ChannelEvents events) override;
   const env::Peer& peer() const override { return peer_; }
+
+  void open_lane(env::LaneEvents events) override;
+  void send_frame(ByteView head, ByteView body) override;
+  void stop_answering() override;
 
  private:
   struct Stripe {
@@ -62,6 +68,7 @@ class StripedChannel final : public env::Channel, private Connection::Owner {
 
   Stripe& add_stripe(std::unique_ptr<Connection> connection, bool may_carry);
   std::vector<Stripe>::iterator stripe_of(const Connection& connection);
+  LaneStream* lane() const;
   Congestion congestion_of(std::size_t stripe) const;
   void set_backlog_ticks(int ticks);
   ByteView introduction() const;

@@ -53,6 +53,9 @@ const BIO_METHOD* TlsStream::method() {
 }
 
 int TlsStream::receive(std::span<char> out) {
+  if (!times_arrivals_) {
+    return static_cast<int>(TEMP_FAILURE_RETRY(recv(socket_, out.data(), out.size(), 0)));
+  }
   iovec part{out.data(), out.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
   msghdr header{.msg_iov = &part,
@@ -78,6 +81,12 @@ TlsStream::TlsStream(SSL_CTX* context, int socket, Side side, const env::Clock& 
   // Frames carry their length, so an end without notice cannot pass off half a message.
   SSL_set_options(ssl_.get(), SSL_OP_IGNORE_UNEXPECTED_EOF);
   (side == Side::kDialler ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
+}
+
+void TlsStream::stop_timing_arrivals() {
+  const int no = 0;
+  setsockopt(socket_, SOL_SOCKET, SO_TIMESTAMPNS, &no, sizeof no);
+  times_arrivals_ = false;
 }
 
 Result<bool> TlsStream::shake_hands() {
@@ -116,13 +125,23 @@ Result<bool> TlsStream::push() {
   return true;
 }
 
+Result<bool> TlsStream::write(ByteView first, ByteView second) {
+  TRY(encrypt(first));
+  if (!second.empty()) TRY(encrypt(second));
+  return flush();
+}
+
+Status TlsStream::encrypt(ByteView part) {
+  if (++writes_ % kWritesPerKey == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  std::size_t count = 0;
+  if (SSL_write_ex(ssl_.get(), part.data(), part.size(), &count) == 1) return {};
+  return fail("TLS: {}", pki::take_openssl_error());
+}
+
 Status TlsStream::encrypt_slice() {
   for (std::size_t room = kSliceBytes; room > 0 && !plain_.empty();) {
-    if (++writes_ % kWritesPerKey == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
     const ByteView part = ByteView(plain_.front()).substr(encrypted_, room);
-    if (std::size_t count = 0; SSL_write_ex(ssl_.get(), part.data(), part.size(), &count) != 1) {
-      return fail("TLS: {}", pki::take_openssl_error());
-    }
+    TRY(encrypt(part));
     room -= part.size();
     plain_bytes_ -= part.size();
     encrypted_ += part.size();

@@ -27,22 +27,27 @@ class TlsStream {
   bool has_read_ahead() const { return SSL_has_pending(ssl_.get()) == 1; }
   std::uint64_t bytes_heard() const { return BIO_number_read(SSL_get_rbio(ssl_.get())); }
   std::optional<Nanos> arrival() const { return arrivals_.arrival(); }  // Of all read so far.
+  void stop_timing_arrivals();
 
   void set_packet_bytes(std::size_t most) { packet_bytes_ = most; }
   void enqueue(Bytes piece);
   std::size_t queued_bytes() const { return plain_bytes_ + unsent_.size() - sent_; }
   // Sends what is queued, or about a MiB of it. False: call again once the socket is writable.
   Result<bool> push();
+  // The same for these two, without allocating. Nothing may be queued.
+  Result<bool> write(ByteView first, ByteView second);
 
  private:
   static const BIO_METHOD* method();
   int receive(std::span<char> out);
   Status encrypt_slice();
+  Status encrypt(ByteView part);
   Result<bool> flush();
   Status check_only_waiting(int outcome) const;
 
   int socket_;
   ArrivalClock arrivals_;
+  bool times_arrivals_ = true;
   std::deque<Bytes> plain_;
   std::size_t encrypted_ = 0;    // Of the first of them.
   std::size_t plain_bytes_ = 0;  // The rest.

@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_config tm_cut tm_group tm_ship tm_site tm_store tm_wire TESTS_USE tm_fake)
+tidemark_subsystem(USES tm_config tm_cut tm_group tm_ship tm_site tm_store tm_wire Boost::headers TESTS_USE tm_fake)

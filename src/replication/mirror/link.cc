@@ -10,6 +10,7 @@ constexpr std::uint64_t kRecentBytes = 24 * kMiB;   // The journal keeps more th
 constexpr Nanos kPingInterval = 1s;  // Also trims the tail of a shard that has gone idle.
 // Another neighbour costs little, and until there is one a takeover would need this silent one.
 constexpr int kMostUnansweredTicks = 6;
+constexpr const char* kNonsense = "its answer makes no sense";
 
 }  // namespace
 
@@ -17,21 +18,29 @@ bool RunSource::has_records_from(Lsn lsn) const {
   return lsn >= store_.in_memory_from() && store_.head() - lsn <= kRecentBytes;
 }
 
-Result<RunSource::Packed> RunSource::run_from(Lsn lsn) {
+Result<Run> RunSource::run_from(Lsn lsn) {
   if (lsn < store_.tail()) return fail("it fell behind the journal");
-  auto run = reader_.read(lsn);
-  TRY(run);
-  const Lsn end = end_of(*run);
-  Bytes body = std::exchange(*run->mutable_data(), {});
-  proto::ToKeeper request;
-  *request.mutable_run() = std::move(*run);
-  return Packed{end, pack(request, std::move(body))};
+  return reader_.read(lsn);
 }
 
-env::Message RunSource::pack(proto::ToKeeper& request, Bytes body) const {
+ByteView RunSource::head_of(const Run* run) {
+  RunHead head{.trim = trim_, .durable = store_.durable(), .round = round_};
+  if (run != nullptr) {
+    head.kind = run->is_whole ? RunHead::Kind::kWhole : RunHead::Kind::kEndsInAWrite;
+    head.begin = run->begin;
+    head.hash = run->hash;
+  }
+  head_ = bytes_of(head);
+  if (run != nullptr) head_ += run->vouchers;
+  return head_;
+}
+
+env::Message RunSource::ping() const {
+  proto::ToKeeper request;
+  request.set_ping(true);
   request.set_trim(std::to_underlying(trim_));
   request.set_durable(std::to_underlying(store_.durable()));
-  return wire::pack(request, std::move(body));
+  return wire::pack(request);
 }
 
 Link::Link(env::Env env, RunSource& source, const std::string& shard, const std::string& node,
@@ -39,26 +48,26 @@ Link::Link(env::Env env, RunSource& source, const std::string& shard, const std:
     : env_(env),
       source_(source),
       on_change_(std::move(on_change)),
-      channel_(
-          env.network.connect(node, kKeeperService, kChannel,
-                              {[this](const env::Message& ack) { report(on_message(ack)); },
-                               [this](const Error& error) { report(std::unexpected(error)); }})) {
+      lane_(std::make_unique<env::Lane>(
+          env.loop, env.network.connect(node, kKeeperService, kChannel, {}),
+          env::ChannelEvents{[this](const env::Message& answer) { report(on_message(answer)); },
+                             [this](const Error& error) { report(std::unexpected(error)); }})) {
   name_.set_node(node);
   name_.set_id(env.loop.random());
   proto::ToKeeper request;
-  request.set_version(kTailVersion);
+  request.set_version(kLaneVersion);
   request.mutable_open()->set_shard(shard);
   request.mutable_open()->set_id(name_.id());
-  channel_->send(wire::pack(request));
+  lane_->channel().send(wire::pack(request));
   ping();
 }
 
 void Link::close(const Error& reason) {
-  if (std::exchange(channel_, nullptr)) problem_ = reason.message;
+  if (std::exchange(lane_, nullptr)) problem_ = reason.message;
 }
 
 bool Link::is_sound() const {
-  return !is_beyond_recovery() && !releaser_ && unanswered_ticks_ <= kMostUnansweredTicks;
+  return !is_beyond_recovery() && !releaser_ && unanswered_ticks() <= kMostUnansweredTicks;
 }
 
 void Link::close_if_unsound() {
@@ -101,18 +110,15 @@ void Link::forward(const proto::Tail& part) {
   if (part.runs().empty()) return close({"the other neighbour lacks the records to copy"});
   // The tail begins where the other has a run begin. A gap later on is the keeper's to refuse.
   if (!std::exchange(has_forwarded_, true)) received_ = begin_ = Lsn{part.runs(0).begin()};
-  proto::ToKeeper request;
-  proto::Run& joined = *request.mutable_run();
-  joined.set_begin(part.runs(0).begin());
-  joined.set_hash(part.runs(0).hash());
   Bytes records;
+  Bytes vouchers;
   for (const proto::Run& run : part.runs()) {
     records += run.data();
-    joined.mutable_vouchers()->MergeFrom(run.vouchers());
-    joined.set_is_whole(run.is_whole());
+    vouchers += view_of(run).vouchers;
   }
-  sent_ = Lsn{joined.begin()} + records.size();
-  channel_->send(source_.pack(request, std::move(records)));
+  const Run joined{Lsn{part.runs(0).begin()}, part.runs(0).hash(), part.runs().rbegin()->is_whole(),
+                   records, vouchers};
+  send(&joined);
   is_copying_ = !source_.has_records_from(*sent_);
 }
 
@@ -120,7 +126,7 @@ void Link::fetch(Lsn from, Callback<const proto::Tail&> done) {
   on_fetched_ = std::move(done);
   proto::ToKeeper request;
   request.set_fetch_from(std::to_underlying(from));
-  channel_->send(wire::pack(request));
+  lane_->channel().send(wire::pack(request));
 }
 
 void Link::pump() {
@@ -128,40 +134,46 @@ void Link::pump() {
   const store::Store& store = source_.store();
   while (*sent_ < store.head()) {
     if (*sent_ - received_ >= kWindowBytes) return;
-    auto run = source_.run_from(*sent_);
+    const auto run = source_.run_from(*sent_);
     if (!run) return close(run.error());
-    channel_->send(std::move(run->message));
-    sent_ = run->end;
+    send(&*run);
   }
   if (*sent_ >= live_from_) return;
   live_from_ = *sent_;
   if (received_ != *sent_ || end_ == *sent_) return;
   // An idle shard has nothing to send, yet its tail must say where it ends.
-  proto::ToKeeper request;
-  request.mutable_run()->set_begin(std::to_underlying(*sent_));
-  channel_->send(source_.pack(request));
+  const Run empty{.begin = *sent_};
+  send(&empty);
 }
 
+void Link::send(const Run* run) {
+  lane_->send_frame(source_.head_of(run), run != nullptr ? run->records : ByteView());
+  asked_for_ = source_.round();
+  if (run != nullptr) sent_ = run->end();
+}
+
+// The neighbour's lane may be sound while its loop, which a fence needs, is not.
 void Link::tick() {
-  const bool is_owed_answer = awaits_pong_ || received_ < sent_.value_or(Lsn{});
-  if (is_owed_answer) ++unanswered_ticks_;
+  if (received_ < sent_.value_or(Lsn{}) || vouched_for_ < asked_for_) ++unacked_ticks_;
+  if (awaits_pong_ && received_ >= pinged_after_) ++unponged_ticks_;
   if (!is_open() || awaits_pong_) return;
   // A suspend, or a stall before the answer was read, has used up some of the lease.
   const bool is_lease_ending = leased_until_ < env_.clock.boot() + kPingInterval;
   if (is_lease_ending || env_.clock.steady() >= next_ping_) ping();
 }
 
-void Link::ping_for_the_round() {
-  if (is_open() && !awaits_pong_ && pinged_for_ < source_.round()) ping();
+void Link::ask_for_the_round() {
+  if (!is_open() || !has_answered_ || asked_for_ == source_.round()) return;
+  if (vouched_for_ < asked_alone_for_) return;
+  send(nullptr);
+  asked_alone_for_ = asked_for_;
 }
 
 void Link::ping() {
-  proto::ToKeeper request;
-  request.set_ping(true);
   awaits_pong_ = true;
   pinged_at_ = env_.clock.boot();
-  pinged_for_ = source_.round();
-  channel_->send(source_.pack(request));
+  pinged_after_ = sent_.value_or(Lsn{});
+  lane_->channel().send(source_.ping());
 }
 
 void Link::report(const Status& outcome) {
@@ -171,30 +183,38 @@ void Link::report(const Status& outcome) {
 }
 
 Status Link::on_message(const env::Message& message) {
-  unanswered_ticks_ = 0;
-  const auto ack = wire::unpack<proto::FromKeeper>(message.head);
-  if (!ack || Lsn{std::max(ack->received(), ack->end())} > sent_.value_or(Lsn{})) {
-    return fail("its answer makes no sense");
-  }
-  was_refused_ = !ack->refusal().empty();
-  if (was_refused_) return fail("{}", ack->refusal());
-  if (!ack->complaint().empty()) complaint_ = ack->complaint();
-  if (ack->has_tail()) {
+  unponged_ticks_ = 0;
+  const auto answer = wire::unpack<proto::FromKeeper>(message.head);
+  if (!answer) return fail("{}", kNonsense);
+  was_refused_ = !answer->refusal().empty();
+  if (was_refused_) return fail("{}", answer->refusal());
+  if (!answer->complaint().empty()) complaint_ = answer->complaint();
+  if (answer->has_tail()) {
     const auto part = wire::unpack<proto::Tail>(message.body);
-    if (!part || !on_fetched_) return fail("its answer makes no sense");
+    if (!part || !on_fetched_) return fail("{}", kNonsense);
     std::exchange(on_fetched_, nullptr)(*part);
     return {};
   }
-  keeps_up_ = ack->keeps_up();
-  received_ = std::max(received_, Lsn{ack->received()});
-  end_ = std::max(end_, Lsn{ack->end()});
-  if (ack->is_pong() && std::exchange(awaits_pong_, false)) {
-    has_answered_ = true;
-    leased_until_ = pinged_at_ + kLease;
-    vouched_for_ = pinged_for_;
-    next_ping_ = env_.clock.steady() + kPingInterval;
-    ping_for_the_round();
+  keeps_up_ = answer->keeps_up();
+  if (!answer->is_pong() || !std::exchange(awaits_pong_, false)) return {};
+  if (!std::exchange(has_answered_, true)) {
+    lane_->open({.on_answer = [this](ByteView ack) { report(on_ack(ack)); }});
   }
+  leased_until_ = pinged_at_ + kLease;
+  next_ping_ = env_.clock.steady() + kPingInterval;
+  return {};
+}
+
+Status Link::on_ack(ByteView bytes) {
+  unacked_ticks_ = 0;
+  if (bytes.size() != sizeof(Ack)) return fail("{}", kNonsense);
+  const auto ack = from_bytes<Ack>(bytes);
+  if (std::max(ack.received, ack.end) > sent_.value_or(Lsn{}) || ack.round > asked_for_) {
+    return fail("{}", kNonsense);
+  }
+  received_ = std::max(received_, ack.received);
+  end_ = std::max(end_, ack.end);
+  vouched_for_ = std::max(vouched_for_, ack.round);
   return {};
 }
 

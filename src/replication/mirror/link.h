@@ -1,4 +1,5 @@
-// A shard's channel to one neighbour, and so one tail. It never reconnects.
+// A shard's channel to one neighbour, and so one tail. It never reconnects. Runs and rounds go by
+// the channel's lane, and all else as messages.
 #pragma once
 
 #include <memory>
@@ -6,35 +7,33 @@
 #include <vector>
 
 #include "env/dialer.h"
-#include "mirror/lease.h"
+#include "env/lane.h"
+#include "mirror/lane_format.h"
 #include "mirror/run.h"
 #include "mirror/shard_key.h"
 #include "store/store.h"
 
 namespace tidemark::mirror {
 
-// Makes the messages of all a shard's links.
+// Makes the frames and messages of all a shard's links.
 class RunSource {
  public:
-  struct Packed {
-    Lsn end{};
-    env::Message message;
-  };
-
   RunSource(store::Store& store, Bytes secret) : store_(store), reader_(store, std::move(secret)) {}
   const store::Store& store() const { return store_; }
   void set_trim(Lsn trim) { trim_ = trim; }
   Round begin_round() { return round_ = Round{std::to_underlying(round_) + 1}; }
   Round round() const { return round_; }
   bool has_records_from(Lsn lsn) const;  // And will for a while yet.
-  Result<Packed> run_from(Lsn lsn);
-  env::Message pack(proto::ToKeeper& request, Bytes body = {}) const;
+  Result<Run> run_from(Lsn lsn);         // It lasts until the next call.
+  ByteView head_of(const Run* run);      // Of a frame with that run, or with none. The same.
+  env::Message ping() const;
 
  private:
   store::Store& store_;
   RunReader reader_;
   Lsn trim_{};
   Round round_{};
+  Bytes head_;
 };
 
 class Link {
@@ -55,17 +54,19 @@ class Link {
   void fetch(Lsn from, Callback<const proto::Tail&> done);
   void pump();
   void tick();
-  void ping_for_the_round();  // Or as soon as the last ping is answered.
+  // Sends a frame, unless one has left since the last round began, or one with no run is
+  // unanswered.
+  void ask_for_the_round();
   void close(const Error& reason);
   void close_if_unsound();
   // Asks the neighbour to destroy the tail, until it answers. That works on a closed link too.
   void release();
 
   const proto::TailName& name() const { return name_; }
-  bool is_open() const { return channel_ != nullptr; }
+  bool is_open() const { return lane_ != nullptr; }
   // It is open, and the neighbour neither complains nor leaves it unanswered.
   bool is_sound() const;
-  bool is_late() const { return unanswered_ticks_ > 1; }
+  bool is_late() const { return unanswered_ticks() > 1; }
   bool is_beyond_recovery() const { return !is_open() || !complaint_.empty(); }
   // Nobody has fenced the tail, and nobody can.
   bool is_released() const { return is_released_; }
@@ -73,6 +74,7 @@ class Link {
   Nanos leased_until() const { return leased_until_; }
   // The tail was not yet fenced at some moment after this round began.
   Round vouched_for() const { return vouched_for_; }
+  Round asked_for() const { return asked_for_; }
   bool is_live() const { return is_open() && end_ >= live_from_; }
   std::optional<Lsn> sent() const { return is_open() && !is_copying_ ? sent_ : std::nullopt; }
   std::uint64_t unsent_bytes() const {
@@ -86,15 +88,18 @@ class Link {
   const std::string& problem() const { return problem_; }
 
  private:
+  int unanswered_ticks() const { return std::max(unacked_ticks_, unponged_ticks_); }
+  void send(const Run* run);
   void ping();
   void report(const Status& outcome);
   Status on_message(const env::Message& message);
+  Status on_ack(ByteView bytes);
 
   env::Env env_;
   RunSource& source_;
   Callback<> on_change_;
   proto::TailName name_;
-  std::unique_ptr<env::Channel> channel_;
+  std::unique_ptr<env::Lane> lane_;
   std::string problem_;
   std::string complaint_;  // It stays, since the tail may have lost its front.
   std::optional<Lsn> sent_;
@@ -106,7 +111,9 @@ class Link {
   Nanos next_ping_{};
   Nanos pinged_at_{};  // By Clock::boot().
   Nanos leased_until_ = Nanos::min();
-  Round pinged_for_{};
+  Lsn pinged_after_{};
+  Round asked_for_{};
+  Round asked_alone_for_{};  // By a frame with no run.
   Round vouched_for_{};
   bool is_copying_ = false;
   bool copies_from_disk_ = false;
@@ -115,7 +122,8 @@ class Link {
   bool was_refused_ = false;
   bool has_answered_ = false;
   bool keeps_up_ = false;
-  int unanswered_ticks_ = 0;
+  int unacked_ticks_ = 0;
+  int unponged_ticks_ = 0;
   std::unique_ptr<env::Dialer> releaser_;
   bool is_released_ = false;
 };

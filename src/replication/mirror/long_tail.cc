@@ -63,8 +63,48 @@ std::string LongTail::path_of(Lsn begin) const {
   return fmt::format("{}/{:016x}", place_.pieces, std::to_underlying(begin));
 }
 
-void LongTail::trim(Lsn lsn, Lsn durable) {
-  while (has_pieces() && (pieces_.size() > 1 ? pieces_[1].begin : newest_->begin()) <= lsn) {
+LongTail::~LongTail() {
+  if (total_ != nullptr) *total_ -= counted_bytes_;
+}
+
+void LongTail::count_in(std::atomic<std::uint64_t>& total) {
+  const std::scoped_lock lock(mutex_);
+  total_ = &total;
+  recount();
+}
+
+void LongTail::recount() {
+  const std::uint64_t bytes = newest_->memory_bytes() + unwritten_bytes_;
+  if (total_ != nullptr) *total_ += bytes - counted_bytes_.exchange(bytes);
+}
+
+Result<LongTail::Reach> LongTail::extend(const Run* run, Lsn trim, Lsn durable) {
+  const std::scoped_lock lock(mutex_);
+  trim_ = std::max(trim_, trim);
+  durable_ = std::max(durable_, durable);
+  // The last piece ends where the newest runs begin, so it must go before any of them.
+  newest_->trim(has_pieces() ? Lsn{} : trim_, durable_);
+  if (run != nullptr) TRY(newest_->append(*run));
+  recount();
+  return Reach{newest_->received(), newest_->end(), newest_->memory_bytes()};
+}
+
+LongTail::Reach LongTail::reach() const {
+  const std::scoped_lock lock(mutex_);
+  return {newest_->received(), newest_->end(), newest_->memory_bytes()};
+}
+
+void LongTail::shed() {
+  {
+    const std::scoped_lock lock(mutex_);
+    trim_ = std::max(trim_, durable_);
+  }
+  tidy();
+}
+
+void LongTail::tidy() {
+  const std::scoped_lock lock(mutex_);
+  while (has_pieces() && (pieces_.size() > 1 ? pieces_[1].begin : newest_->begin()) <= trim_) {
     const Piece& piece = pieces_.front();
     if (piece.unwritten) unwritten_bytes_ -= piece.unwritten->memory_bytes();
     worker_.run([&disk = disk_, path = path_of(piece.begin),
@@ -72,20 +112,25 @@ void LongTail::trim(Lsn lsn, Lsn durable) {
                 {});
     pieces_.pop_front();
   }
-  newest_->trim(lsn, durable);
+  newest_->trim(trim_, durable_);
+  recount();
 }
 
 void LongTail::put_away(std::uint64_t bytes) {
+  std::unique_lock lock(mutex_);
   if (newest_->memory_bytes() < bytes || newest_->end() <= newest_->begin()) return;
   auto piece = std::make_shared<const Tail>(newest_->split_off(bytes));
   const Lsn begin = piece->begin();
   unwritten_bytes_ += piece->memory_bytes();
   pieces_.push_back({begin, piece});
+  lock.unlock();
   auto on_written = [this, begin](const Status& written) {
     if (!written) return void(disk_problem_ = written);
     const auto kept = std::ranges::find(pieces_, begin, &Piece::begin);
     if (kept == pieces_.end()) return;
+    const std::scoped_lock held(mutex_);
     unwritten_bytes_ -= kept->unwritten->memory_bytes();
+    recount();
     // Freeing many runs takes long too.
     worker_.run([freed = std::move(kept->unwritten)]() mutable { freed.reset(); }, {});
   };
@@ -135,13 +180,18 @@ void LongTail::discard() {
 }
 
 proto::Tail LongTail::summary() const {
+  const std::scoped_lock lock(mutex_);
   proto::Tail summary = newest_->part(Lsn{}, 0);
   if (has_pieces()) summary.set_begin(std::to_underlying(pieces_.front().begin));
   return summary;
 }
 
 void LongTail::fetch(Lsn from, std::uint64_t max_bytes, Callback<Result<proto::Tail>> done) {
-  if (!has_pieces() || from >= newest_->begin()) return done(newest_->part(from, max_bytes));
+  if (std::unique_lock lock(mutex_); !has_pieces() || from >= newest_->begin()) {
+    proto::Tail part = newest_->part(from, max_bytes);
+    lock.unlock();
+    return done(std::move(part));
+  }
   const auto next = std::ranges::upper_bound(pieces_, from, {}, &Piece::begin);
   const Piece& piece = next == pieces_.begin() ? *next : *std::prev(next);
   if (piece.unwritten) return done(piece.unwritten->part(from, max_bytes));

@@ -5,18 +5,13 @@
 #include <span>
 
 #include "base/rules.h"
+#include "mirror/feeder.h"
 #include "mirror/run.h"
 
 namespace tidemark::mirror {
 namespace {
 
 constexpr std::size_t kNeighbours = 2;
-// One answer is enough, and messages cost more than their bytes. So the second neighbour gets
-// records in batches, and at once only if the first is much later than usual.
-constexpr int kPatienceFactor = 4;
-constexpr Nanos kLeastPatience = 500us;
-constexpr Nanos kMostPatience = 8ms;
-constexpr std::uint64_t kBatchBytes = 128 * kKiB;  // So that the smallest journal still has them.
 constexpr Nanos kShunAfterFailure = 1s;
 constexpr Nanos kShunAfterRefusal = 5s;  // A starved node has no time for handshakes.
 
@@ -41,13 +36,12 @@ Neighbours::Neighbours(env::Env env, store::Store& store, cut::Budget& budget, O
                        std::function<void()> on_change)
     : env_(env),
       store_(store),
-      budget_(budget),
       options_(std::move(options)),
       on_change_(std::move(on_change)),
       source_(store, options_.secret),
-      patience_timer_(env.loop.timer([this] {
-        for (const auto& link : links_) link->pump();
-      })) {}
+      feeder_(std::make_unique<Feeder>(env, source_, budget)) {}
+
+Neighbours::~Neighbours() = default;
 
 std::string Neighbours::obstacle() const {
   if (options_.mode == config::Mirrors::kOff) return "replication.mirrors is \"off\"";
@@ -119,7 +113,7 @@ void Neighbours::tend(std::optional<Lsn> begin, const Links& needed) {
     const auto link = link_to(node);
     if (!link) {
       links_.push_back(std::make_shared<Link>(env_, source_, options_.shard, node, [this] {
-        feed();
+        feeder_->feed();
         copy_tail();
         on_change_();
       }));
@@ -128,7 +122,14 @@ void Neighbours::tend(std::optional<Lsn> begin, const Links& needed) {
       link->pump();
     }
   }
+  list_links(needed);
   copy_tail();
+}
+
+void Neighbours::list_links(const Links& needed) {
+  Feeder::Targets targets{.own = link_to(own_node(options_)), .named = needed};
+  std::ranges::copy(to_others(links_, options_), std::back_inserter(targets.others));
+  feeder_->set_targets(std::move(targets));
 }
 
 Link* Neighbours::donor() const {
@@ -178,6 +179,7 @@ void Neighbours::copy_from_journal(const std::shared_ptr<Link>& link, Lsn from) 
 
 void Neighbours::close_all(const Error& reason) {
   for (const auto& link : std::exchange(links_, {})) link->close(reason);
+  list_links({});
 }
 
 void Neighbours::tick() {
@@ -185,66 +187,23 @@ void Neighbours::tick() {
     link->tick();
     link->pump();
   }
-  if (std::ranges::none_of(to_others(links_, options_), &Link::is_live)) stopwatch_.clear();
+  feeder_->tick();
 }
 
 Round Neighbours::begin_round() {
   const Round round = source_.begin_round();
-  for (const auto& link : to_others(links_, options_)) link->ping_for_the_round();
+  feeder_->feed();
   return round;
 }
+
+void Neighbours::time_write() { feeder_->time_write(); }
 
 void Neighbours::pump(Lsn trim) {
   source_.set_trim(trim);
   std::uint64_t unsent = 0;
   for (const auto& link : links_) unsent = std::max(unsent, link->unsent_bytes());
   store_.keep_in_memory_from(std::min(trim, Lsn{std::to_underlying(store_.head()) - unsent}));
-  feed();
-}
-
-// One exchange at a time, so that messages grow instead of multiplying when the nodes are busy.
-void Neighbours::feed() {
-  const auto send_batches = [&] {
-    // While a neighbour is being replaced, the first to answer may be one that the key does not
-    // name.
-    auto complains = [](const auto& link) { return link->is_live() && link->is_beyond_recovery(); };
-    const bool is_changing = std::ranges::any_of(to_others(links_, options_), complains) ||
-                             std::ranges::count_if(to_others(links_, options_), &Link::is_live) >
-                                 std::ptrdiff_t{kNeighbours};
-    for (const auto& link : links_) {
-      // What the applier has taken may soon leave the journal.
-      const std::uint64_t unsent = link->unsent_bytes();
-      if (is_changing || unsent >= kBatchBytes || unsent > store_.head() - store_.scheduled()) {
-        link->pump();
-      }
-    }
-  };
-  auto others = to_others(links_, options_);
-  if (others.empty()) return send_batches();
-  Link& first = **std::ranges::max_element(
-      others, {}, [](const auto& link) { return std::pair(link->is_live(), link->end()); });
-  const Nanos now = env_.clock.steady();
-  stopwatch_.advance(store_.durable(), first.end(), now,
-                     [&](Nanos wait) { budget_.note_mirror_wait(wait); });
-  if (exchange_ && first.end() >= exchange_->until) {
-    usual_exchange_ += (std::min(now - exchange_->began, kMostPatience) - usual_exchange_) / 16;
-    exchange_.reset();
-    patience_timer_->cancel();
-    headway_.note_answer(first.end(), now);
-  }
-  headway_.note_journal(store_.head(), store_.durable(), now);
-  if (!exchange_ && headway_.may_rest(usual_exchange_, now)) return send_batches();
-  const bool is_asked =
-      exchange_ && first.is_live() && first.unsent_bytes() <= store_.head() - exchange_->until;
-  if (!is_asked) {
-    if (first.is_live() && first.unsent_bytes() > 0) exchange_ = {store_.head(), now};
-    first.pump();
-  }
-  send_batches();
-  if (first.end() < store_.head() && !patience_timer_->is_set()) {
-    patience_timer_->set(
-        std::clamp(kPatienceFactor * usual_exchange_, kLeastPatience, kMostPatience));
-  }
+  feeder_->feed();
 }
 
 Links Neighbours::best() const {

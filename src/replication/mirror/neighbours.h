@@ -6,11 +6,11 @@
 
 #include "config/config.h"
 #include "cut/budget.h"
-#include "mirror/headway.h"
 #include "mirror/link.h"
-#include "mirror/stopwatch.h"
 
 namespace tidemark::mirror {
+
+class Feeder;
 
 class Neighbours {
  public:
@@ -24,6 +24,7 @@ class Neighbours {
   // `on_change` is every link's.
   Neighbours(env::Env env, store::Store& store, cut::Budget& budget, Options options,
              std::function<void()> on_change);
+  ~Neighbours();
 
   void set_options(Options options) { options_ = std::move(options); }
   // Why the config or the size of the site rules mirrors out. Empty if they do not.
@@ -34,11 +35,10 @@ class Neighbours {
   void close_all(const Error& reason);
   void tick();
   Round begin_round();
-  // Sends what the journal has gained: promptly to the neighbour that is furthest ahead, and in
-  // batches to the other. They may drop what precedes `trim`.
+  // Sends what the journal has gained; see mirror/feeder.h. They may drop what precedes `trim`.
   void pump(Lsn trim);
   // Times the write that ends at the journal's head.
-  void time_write() { stopwatch_.add_write(store_.head()); }
+  void time_write();
 
   // The live links to mirror on. Empty if there are too few.
   Links best() const;
@@ -47,13 +47,7 @@ class Neighbours {
   const std::string& last_failure() const { return last_failure_; }
 
  private:
-  // Records that the first neighbour has yet to answer for.
-  struct Exchange {
-    Lsn until{};
-    Nanos began{};
-  };
-
-  void feed();
+  void list_links(const Links& needed);
   Link* donor() const;
   void copy_tail();
   void copy_from_journal(const std::shared_ptr<Link>& link, Lsn from);
@@ -64,18 +58,13 @@ class Neighbours {
 
   env::Env env_;
   store::Store& store_;
-  cut::Budget& budget_;
   Options options_;
   std::function<void()> on_change_;
   RunSource source_;
   Links links_;  // At most one to each node.
   std::map<std::string, Nanos> shunned_until_;
   std::string last_failure_;
-  std::optional<Exchange> exchange_;
-  Nanos usual_exchange_{};
-  Headway headway_;
-  Stopwatch stopwatch_;
-  std::unique_ptr<env::Timer> patience_timer_;
+  std::unique_ptr<Feeder> feeder_;
   bool is_reading_journal_ = false;
   std::unique_ptr<env::Worker> reader_;  // Made when it is first needed.
 };

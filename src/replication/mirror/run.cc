@@ -1,8 +1,11 @@
 #include "mirror/run.h"
 
 #include <algorithm>
+#include <boost/circular_buffer.hpp>
+#include <deque>
 
 #include "base/rules.h"
+#include "mirror/lane_format.h"
 #include "ship/batch.h"
 #include "ship/voucher.h"
 #include "store/record_format.h"
@@ -21,75 +24,142 @@ bool fits(const store::Record& record, const ship::VolumeSizes& volumes) {
          (record.kind == RecordKind::kZero || record.extent.length <= store::kMaxRecordPayload);
 }
 
-store::Boundary begin_of(const proto::Run& run) { return {Lsn{run.begin()}, run.hash()}; }
-
-Status for_each_record(const proto::Run& run, store::Boundary from,
+Status for_each_record(const Run& run, store::Boundary from,
                        absl::FunctionRef<Status(const store::Record&, ByteView)> visit) {
   Status visited;
   const store::Boundary reached =
-      store::decode_records(ByteView(run.data()).substr(from.lsn - Lsn{run.begin()}), from,
+      store::decode_records(run.records.substr(from.lsn - run.begin), from,
                             [&](const store::Record& record, const auto&, ByteView payload) {
                               visited = visit(record, payload);
                               return visited.has_value();
                             });
   TRY(visited);
-  if (reached.lsn == end_of(run)) return {};
+  if (reached.lsn == run.end()) return {};
   return fail("the record at position {} does not match its checksum",
               std::to_underlying(reached.lsn));
 }
 
-Status vouch_from(store::Boundary from, proto::Run& run, const store::Store& store,
-                  const Bytes& secret,
-                  absl::FunctionRef<void(const store::Record&, std::uint64_t)> note) {
-  const std::uint64_t last = store.position(end_of(run)).incarnation;
-  std::uint64_t writer = store.position(from.lsn).incarnation;
-  ship::Notary notary(secret, writer);
-  return for_each_record(run, from, [&](const store::Record& record, ByteView payload) {
-    const std::uint64_t before = writer;
-    if (writer != last) writer = store.position(record.end).incarnation;
-    if (writer != before) notary = ship::Notary(secret, writer);
-    const std::uint64_t voucher =
-        notary.voucher(record.begin, record.kind, record.extent, payload, before);
-    run.add_vouchers(voucher);
-    note(record, voucher);
-    return Status{};
-  });
-}
+// Keeps a notary for as long as the records are of one incarnation.
+class Witness {
+ public:
+  Witness(const store::Store& store, Bytes secret) : store_(store), secret_(std::move(secret)) {}
+
+  // For the records of `run` from `from` on. `last` wrote the last of them.
+  Status vouch(const Run& run, const store::Position& from, std::uint64_t last,
+               absl::FunctionRef<void(const store::Record&, std::uint64_t)> note) {
+    std::uint64_t writer = from.incarnation;
+    const auto visit = [&](const store::Record& record, ByteView payload) {
+      const std::uint64_t before = writer;
+      if (writer != last) writer = store_.position(record.end).incarnation;
+      if (std::exchange(incarnation_, writer) != writer) notary_.emplace(secret_, writer);
+      note(record, notary_->voucher(record.begin, record.kind, record.extent, payload, before));
+      return Status{};
+    };
+    return for_each_record(run, {from.lsn, from.hash}, visit);
+  }
+
+ private:
+  const store::Store& store_;
+  Bytes secret_;
+  std::optional<std::uint64_t> incarnation_;
+  std::optional<ship::Notary> notary_;
+};
 
 }  // namespace
 
-Result<proto::Run> RunReader::read(Lsn from) {
-  const Lsn to = store_.boundary_within(from, store_.head(), store::kMaxRecordPayload);
-  std::optional<Bytes> records = store_.recent_records(from, to);
-  if (!records) return fail("it fell behind what the journal keeps in memory");
-  proto::Run run;
-  run.set_begin(std::to_underlying(from));
-  run.set_hash(store_.position(from).hash);
-  run.set_is_whole(to == store_.head());
-  run.set_data(std::move(*records));
-
-  if (from > newest_end_) newest_.clear();
-  if (newest_.empty()) newest_end_ = from;
-  if (!newest_.empty() && from < newest_.front().begin) {
-    TRY(vouch_for(run, store_, secret_));
-    return run;
-  }
-  for (auto known = std::ranges::lower_bound(newest_, from, {}, &Vouched::begin);
-       known != newest_.end() && known->begin < to; ++known) {
-    run.add_vouchers(known->voucher);
-  }
-  if (to <= newest_end_) return run;
-  TRY(vouch_from({newest_end_, store_.position(newest_end_).hash}, run, store_, secret_,
-                 [this](const store::Record& record, std::uint64_t voucher) {
-                   newest_.push_back({record.begin, voucher});
-                   newest_end_ = record.end;
-                 }));
-  while (newest_end_ - newest_.front().begin > kVouchedBytes) newest_.pop_front();
-  return run;
+Run view_of(const proto::Run& run) {
+  const ByteView vouchers(reinterpret_cast<const char*>(run.vouchers().data()),
+                          sizeof(std::uint64_t) * run.vouchers_size());
+  return {Lsn{run.begin()}, run.hash(), run.is_whole(), run.data(), vouchers};
 }
 
+proto::Run copy_of(const Run& run) {
+  proto::Run copy;
+  copy.set_begin(std::to_underlying(run.begin));
+  copy.set_hash(run.hash);
+  copy.set_is_whole(run.is_whole);
+  copy.set_data(run.records.data(), run.records.size());
+  for (std::size_t at = 0; at < run.vouchers.size(); at += sizeof(std::uint64_t)) {
+    copy.add_vouchers(from_bytes<std::uint64_t>(run.vouchers.substr(at)));
+  }
+  return copy;
+}
+
+class RunReader::State {
+ public:
+  State(const store::Store& store, Bytes secret)
+      : store_(store), witness_(store, std::move(secret)) {}
+
+  Result<Run> read(Lsn from) {
+    const Lsn head = store_.head();
+    const Lsn to = store_.boundary_within(from, head, store::kMaxRecordPayload);
+    std::optional<Bytes> records = store_.recent_records(from, to);
+    if (!records) return fail("it fell behind what the journal keeps in memory");
+    records_ = std::move(*records);
+    const bool follows_on = !newest_.empty() && from == newest_end_.lsn;
+    const store::Position begin = follows_on ? newest_end_ : store_.position(from);
+    Run run{from, begin.hash, to == head, records_};
+    vouchers_.clear();
+    TRY(vouch(run, begin));
+    run.vouchers = vouchers_;
+    return run;
+  }
+
+ private:
+  struct Vouched {
+    Lsn begin{};
+    std::uint64_t voucher = 0;
+  };
+
+  Status vouch(const Run& run, const store::Position& begin) {
+    if (run.begin > newest_end_.lsn) newest_.clear();
+    if (newest_.empty()) newest_end_ = begin;
+    if (!newest_.empty() && run.begin < newest_.front().begin) {
+      return witness_.vouch(run, begin, store_.position(run.end()).incarnation,
+                            [this](const auto&, std::uint64_t one) { vouchers_ += bytes_of(one); });
+    }
+    if (run.begin < newest_end_.lsn) {
+      for (auto known = std::ranges::lower_bound(newest_, run.begin, {}, &Vouched::begin);
+           known != newest_.end() && known->begin < run.end(); ++known) {
+        vouchers_ += bytes_of(known->voucher);
+      }
+    }
+    if (run.end() <= newest_end_.lsn) return {};
+    const store::Position end = store_.position(run.end());
+    const Status vouched = witness_.vouch(run, newest_end_, end.incarnation,
+                                          [this](const store::Record& record, std::uint64_t one) {
+                                            if (newest_.full())
+                                              newest_.set_capacity(2 * newest_.size() + 1);
+                                            newest_.push_back({record.begin, one});
+                                            vouchers_ += bytes_of(one);
+                                          });
+    newest_end_ = end;
+    if (!vouched) newest_.clear();
+    while (!newest_.empty() && end.lsn - newest_.front().begin > kVouchedBytes) newest_.pop_front();
+    return vouched;
+  }
+
+  const store::Store& store_;
+  Witness witness_;
+  boost::circular_buffer<Vouched> newest_;  // Consecutive records,
+  store::Position newest_end_;              // which end here.
+  Bytes records_;                           // These two are the last run.
+  Bytes vouchers_;
+};
+
+RunReader::RunReader(const store::Store& store, Bytes secret)
+    : state_(std::make_unique<State>(store, std::move(secret))) {}
+
+RunReader::~RunReader() = default;
+
+Result<Run> RunReader::read(Lsn from) { return state_->read(from); }
+
 Status vouch_for(proto::Run& run, const store::Store& store, const Bytes& secret) {
-  return vouch_from(begin_of(run), run, store, secret, [](const store::Record&, std::uint64_t) {});
+  const Lsn begin{run.begin()};
+  return Witness(store, secret)
+      .vouch(view_of(run), {store.position(begin).incarnation, begin, run.hash()},
+             store.position(end_of(run)).incarnation,
+             [&](const store::Record&, std::uint64_t voucher) { run.add_vouchers(voucher); });
 }
 
 Result<proto::Run> read_run(store::JournalReader& reader, Lsn from) {
@@ -105,9 +175,9 @@ Result<proto::Run> read_run(store::JournalReader& reader, Lsn from) {
   return run;
 }
 
-Status check_run(const proto::Run& run) {
+Status check_run(const Run& run) {
   if (!rule_holds("check-each-run")) return {};
-  return for_each_record(run, begin_of(run),
+  return for_each_record(run, {run.begin, run.hash},
                          [](const store::Record&, ByteView) { return Status{}; });
 }
 
@@ -156,7 +226,7 @@ Result<std::vector<Record>> records_of(const proto::Tail& part, Lsn from,
   };
   for (const proto::Run& run : part.runs()) {
     vouchers.assign(run.vouchers().begin(), run.vouchers().end());
-    TRY(for_each_record(run, begin_of(run), take));
+    TRY(for_each_record(view_of(run), {Lsn{run.begin()}, run.hash()}, take));
   }
   if (records.empty()) return fail("a neighbour sent none of the records that it was asked for");
   return records;

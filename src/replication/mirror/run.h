@@ -1,7 +1,7 @@
 // Journal records as they travel to a neighbour and back: the journal's own bytes.
 #pragma once
 
-#include <deque>
+#include <memory>
 #include <vector>
 
 #include "mirror/mirror.pb.h"
@@ -9,7 +9,7 @@
 
 namespace tidemark::mirror {
 
-// Of the service that keeps tails, and of their files.
+// Of the files of tails, and of fencing and releasing one.
 inline constexpr std::uint32_t kTailVersion = 2;
 
 struct Record {
@@ -22,23 +22,32 @@ struct Record {
   std::uint64_t voucher = 0;
 };
 
+// Consecutive records that lie elsewhere. A proto::Run owns the same.
+struct Run {
+  Lsn begin{};
+  std::uint64_t hash = 0;  // The journal's running hash there.
+  bool is_whole = false;   // It does not end inside a write.
+  ByteView records;
+  ByteView vouchers;  // Eight bytes for each.
+
+  Lsn end() const { return begin + records.size(); }
+};
+
+Run view_of(const proto::Run& run);
+proto::Run copy_of(const Run& run);
+
 // Reads the journal's memory, and vouches for each record once, however many neighbours get it.
 class RunReader {
  public:
-  RunReader(const store::Store& store, Bytes secret) : store_(store), secret_(std::move(secret)) {}
-  // The next records after `from`, which is before head(). Fails if they have left memory.
-  Result<proto::Run> read(Lsn from);
+  RunReader(const store::Store& store, Bytes secret);
+  ~RunReader();
+  // The next records after `from`, which is before head(). They last until the next call. Fails if
+  // they have left memory.
+  Result<Run> read(Lsn from);
 
  private:
-  struct Vouched {
-    Lsn begin{};
-    std::uint64_t voucher = 0;
-  };
-
-  const store::Store& store_;
-  Bytes secret_;
-  std::deque<Vouched> newest_;  // Consecutive records,
-  Lsn newest_end_{};            // which end here.
+  class State;
+  std::unique_ptr<State> state_;
 };
 
 // For records that have left memory. They get other hashes, and need vouch_for(). Blocks.
@@ -46,7 +55,7 @@ Result<proto::Run> read_run(store::JournalReader& reader, Lsn from);
 Status vouch_for(proto::Run& run, const store::Store& store, const Bytes& secret);
 inline Lsn end_of(const proto::Run& run) { return Lsn{run.begin() + run.data().size()}; }
 // Whether it is whole records that match their checksums.
-Status check_run(const proto::Run& run);
+Status check_run(const Run& run);
 // Rewrites a run that a tail's file of version 1 held.
 Status upgrade_run(proto::Run& run);
 

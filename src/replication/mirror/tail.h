@@ -1,19 +1,23 @@
 // A neighbour's copy of the end of one shard's journal: consecutive runs, in memory.
 #pragma once
 
-#include <deque>
+#include <boost/circular_buffer.hpp>
+#include <memory>
+#include <span>
 
 #include "base/ids.h"
 #include "base/result.h"
-#include "mirror/mirror.pb.h"
+#include "mirror/run.h"
 
 namespace tidemark::mirror {
 
 class Tail {
  public:
   Tail(std::string shard, std::uint64_t id);
+  Tail(Tail&&) = default;
+  Tail& operator=(Tail&&) = default;
 
-  Status append(proto::Run run);
+  Status append(const Run& run);  // Checks it, and copies it.
   // Drops the runs that end by `lsn`. The shard's own disk has come as far as `durable`.
   void trim(Lsn lsn, Lsn durable);
   // Moves its oldest runs, up to about `bytes` and not past end(), into a tail of their own.
@@ -35,9 +39,21 @@ class Tail {
   static Result<Tail> decode(ByteView file);
 
  private:
+  // Small runs share a block of memory, so that most need no allocation.
+  using Block = std::shared_ptr<char[]>;  // NOLINT(*-avoid-c-arrays)
+  struct Held : Run {
+    Block block;
+  };
+
+  Held hold(const Run& run);
+  void push(Held run);
+  Held pop();
+
   proto::Tail summary_;  // Without runs.
-  std::deque<proto::Run> runs_;
-  Lsn received_{};  // Zero before the first run.
+  boost::circular_buffer<Held> runs_;
+  Block block_;
+  std::span<char> room_;  // The rest of it.
+  Lsn received_{};        // Zero before the first run.
   std::uint64_t memory_bytes_ = 0;
 };
 

@@ -12,15 +12,11 @@
 namespace tidemark::mirror {
 namespace {
 
-// For all tails together. A writer that passes it is told to find another neighbour.
-constexpr std::uint64_t kMaxMemoryBytes = 96 * kMiB;
-// One that goes on cannot do without this one. Its tail loses the front, which a takeover notices.
+// A writer that goes on cannot do without this one. Its tail loses the front, which a takeover
+// notices.
 constexpr std::uint64_t kSheddingMemoryBytes = kMaxMemoryBytes + 4 * kMiB;
-// What its own disk lacks, and half a record, cannot be shed. Past this it is refused.
-constexpr std::uint64_t kRefusingMemoryBytes = 4 * kMaxMemoryBytes;
 constexpr const char* kPiecesSuffix = "-pieces";
 constexpr const char* kStarved = "its processor is starved";
-constexpr const char* kMemoryIsFull = "its memory for tails is full";
 constexpr std::uint64_t kAmpleMemoryBytes = kMaxMemoryBytes / 2;  // Past it, runs go to files.
 constexpr std::uint64_t kMostFencedMemoryBytes = kMaxMemoryBytes / 4 * 3;  // Past it, trails go.
 constexpr std::uint64_t kPiecesPerAmpleMemory = 12;
@@ -75,14 +71,14 @@ TailKeeper::TailKeeper(env::Env env, std::string node, std::string folder,
       load_timer_(env.loop.timer([this] { load(); })),
       worker_(env.loop.worker("tails", env::Priority::kBackground)),
       room_(env, *worker_, folder_ + "-probe", [this] { return bytes_to_fence(); }),
-      callers_(env.network, kKeeperService,
-               {[this](const env::Peer& peer) {
-                  return !peer.is_operator && site_nodes_.contains(peer.name);
-                },
-                [this](wire::CallerId caller, proto::ToKeeper request, Bytes body) {
-                  on_request(caller, std::move(request), std::move(body));
-                },
-                [this](wire::CallerId caller) { part_from(caller); }}) {
+      callers_(env, {[this](const env::Peer& peer) {
+                       return !peer.is_operator && site_nodes_.contains(peer.name);
+                     },
+                     [this](wire::CallerId caller, const proto::ToKeeper& request, const Bytes&) {
+                       on_request(caller, request);
+                     },
+                     [this](wire::CallerId caller) { part_from(caller); }}) {
+  ledger_.ample_bytes = std::min(journal_bytes_ / 4 * 3, kAmpleMemoryBytes);
   load();
 }
 
@@ -135,6 +131,7 @@ void TailKeeper::on_loaded(Result<Loaded> loaded) {
   for (auto& [id, tail] : loaded->tails) {
     if (tails_.contains(id)) continue;  // It was saved meanwhile.
     if (tail) {
+      (*tail)->count_in(ledger_.memory_bytes);
       tails_[id] = {.tail = std::move(*tail), .place = Kept::kSaved};
     } else {
       env_.log.warn("cannot use the fenced tail {}: {}", place_of(id).file, tail.error().message);
@@ -156,7 +153,7 @@ std::vector<std::uint64_t> TailKeeper::orphans() const {
 std::vector<proto::Tail> TailKeeper::fenced_tails_of(const std::string& shard) const {
   std::vector<proto::Tail> fenced;
   for (const auto& [id, kept] : tails_) {
-    if (kept.place != Kept::kSaved || kept.tail->newest().shard() != shard) continue;
+    if (kept.place != Kept::kSaved || kept.tail->shard() != shard) continue;
     fenced.push_back(kept.tail->summary());
   }
   return fenced;
@@ -165,7 +162,7 @@ std::vector<proto::Tail> TailKeeper::fenced_tails_of(const std::string& shard) c
 void TailKeeper::read(const std::string& shard, std::uint64_t id, Lsn from, Lsn to,
                       Callback<Result<proto::Tail>> done) const {
   const auto kept = tails_.find(id);
-  if (kept == tails_.end() || kept->second.tail->newest().shard() != shard) {
+  if (kept == tails_.end() || kept->second.tail->shard() != shard) {
     return done(fail("it has gone"));
   }
   // A run counts for more than its records.
@@ -173,20 +170,19 @@ void TailKeeper::read(const std::string& shard, std::uint64_t id, Lsn from, Lsn 
   kept->second.tail->fetch(from, bytes + bytes / 8, std::move(done));
 }
 
-void TailKeeper::on_request(wire::CallerId caller, proto::ToKeeper request, Bytes body) {
-  if (const Status served = serve(caller, std::move(request), std::move(body)); !served) {
-    refuse(caller, served.error());
-  }
+void TailKeeper::on_request(wire::CallerId caller, const proto::ToKeeper& request) {
+  if (const Status served = serve(caller, request); !served) refuse(caller, served.error());
 }
 
-Status TailKeeper::serve(wire::CallerId caller, proto::ToKeeper request, Bytes body) {
+Status TailKeeper::serve(wire::CallerId caller, const proto::ToKeeper& request) {
   const bool is_writing =
       !request.has_fence() && !request.has_fetch_from() && !request.has_release();
-  if (is_writing && is_on_wrong_disk_) return fail("its disk is old or empty");
+  if (is_writing) TRY(ledger_.check_disk());
   if (is_writing) pulse_.keep_going();
   const auto known = tail_of_.find(caller);
   if (known == tail_of_.end()) {
-    TRY(wire::check_format("the caller's mirror protocol", request.version(), kTailVersion));
+    TRY(wire::check_format("the caller's mirror protocol", request.version(),
+                           is_writing ? kLaneVersion : kTailVersion));
     if (request.has_fence()) {
       fence(caller, request.fence());
       return {};
@@ -195,20 +191,12 @@ Status TailKeeper::serve(wire::CallerId caller, proto::ToKeeper request, Bytes b
       release(caller, request.release());
       return {};
     }
-    if (pulse_.is_starved()) return fail("{}", kStarved);
-    room_.watch();
-    const std::uint64_t id = request.open().id();
-    if (!request.has_open() || tails_.contains(id)) return fail("a message came out of turn");
-    tails_[id] = {std::make_unique<LongTail>(env_.disk, *worker_, place_of(id),
-                                             Tail(request.open().shard(), id)),
-                  caller};
-    tail_of_[caller] = id;
-    return {};
+    return open(caller, request);
   }
   const auto kept = tails_.find(known->second);
   if (kept == tails_.end()) return fail("the tail is no longer needed");
   const bool is_writer = kept->second.writer == caller;
-  if (is_writer && is_writing) return extend(kept->second, std::move(request), std::move(body));
+  if (is_writer && request.has_ping()) return answer_ping(kept->second, request);
   if (!request.has_fetch_from() || (!is_writer && kept->second.place != Kept::kSaved)) {
     return fail("a message came out of turn");
   }
@@ -219,47 +207,87 @@ Status TailKeeper::serve(wire::CallerId caller, proto::ToKeeper request, Bytes b
   return {};
 }
 
+Status TailKeeper::open(wire::CallerId caller, const proto::ToKeeper& request) {
+  if (pulse_.is_starved()) return fail("{}", kStarved);
+  room_.watch();
+  const std::uint64_t id = request.open().id();
+  if (!request.has_open() || tails_.contains(id) || callers_.lane(caller).is_open()) {
+    return fail("a message came out of turn");
+  }
+  Kept& kept = tails_[id];
+  kept.tail = std::make_unique<LongTail>(env_.disk, *worker_, place_of(id),
+                                         Tail(request.open().shard(), id));
+  kept.tail->count_in(ledger_.memory_bytes);
+  kept.intake = std::make_unique<Intake>(*kept.tail, ledger_);
+  kept.writer = caller;
+  tail_of_[caller] = id;
+  size_pieces();
+  auto attend = [this, caller, &kept] {
+    if (const Status taken = kept.intake->failure(); !taken) return refuse(caller, taken.error());
+    look_after(kept, false);
+  };
+  callers_.lane(caller).open(
+      {.respond = std::bind_front(&Intake::respond, kept.intake.get()), .on_attention = attend});
+  return {};
+}
+
+// Each tail may keep just less than a piece, and all those must fit too.
+void TailKeeper::size_pieces() {
+  ledger_.piece_bytes =
+      ledger_.ample_bytes / std::max<std::uint64_t>(kPiecesPerAmpleMemory, 2 * tails_.size());
+}
+
 void TailKeeper::on_pulse() {
   if (pulse_.is_starved()) pulse_.keep_going();
-  for (const auto& [id, kept] : tails_) {
-    if (!kept.writer || !kept.tail->has_pieces()) continue;
+  size_pieces();
+  for (auto& [id, kept] : tails_) {
+    if (!kept.writer) continue;
     pulse_.keep_going();
     if (pulses_ % kPulsesPerSpaceCheck == 0) kept.tail->check_space();
+    look_after(kept, false);
   }
   ++pulses_;
 }
 
-Status TailKeeper::extend(Kept& kept, proto::ToKeeper request, Bytes body) {
-  proto::FromKeeper ack;
+// The loop answers these itself, so a writer notices one that hangs behind a sound lane.
+Status TailKeeper::answer_ping(Kept& kept, const proto::ToKeeper& ping) {
+  TRY(kept.tail->extend(nullptr, Lsn{ping.trim()}, Lsn{ping.durable()}));
+  look_after(kept, true);
+  return {};
+}
+
+// Bounds the memory of a tail that has a writer, and tells that what it should know.
+void TailKeeper::look_after(Kept& kept, bool is_pinged) {
+  std::string complaint;
   // No key names the tail that a node keeps for its own shard, so nobody fences that.
-  if (callers_.peer(*kept.writer).name != node_) ack.set_complaint(room_.problem());
-  if (pulse_.is_starved()) ack.set_complaint(kStarved);
+  if (callers_.lane(*kept.writer).channel().peer().name != node_) complaint = room_.problem();
+  if (pulse_.is_starved()) complaint = kStarved;
   const Status on_disk = kept.tail->disk_problem();
-  if (!on_disk) ack.set_complaint(on_disk.error().message);
-  kept.tail->trim(Lsn{request.trim()}, Lsn{request.durable()});
-  if (request.has_run()) {
-    std::uint64_t memory_bytes = body.size();
-    for (const auto& [id, other] : tails_) memory_bytes += other.tail->memory_bytes();
-    if (memory_bytes > kRefusingMemoryBytes) return fail("{}", kMemoryIsFull);
-    if (memory_bytes > kMaxMemoryBytes) ack.set_complaint(kMemoryIsFull);
-    if (const Lsn durable{request.durable()}; memory_bytes > kSheddingMemoryBytes) {
-      kept.tail->trim(durable, durable);
-    }
-    request.mutable_run()->set_data(std::move(body));
-    TRY(kept.tail->append(std::move(*request.mutable_run())));
-    const std::uint64_t ample = std::min(journal_bytes_ / 4 * 3, kAmpleMemoryBytes);
-    if (memory_bytes > ample && on_disk && memory_bytes <= kSheddingMemoryBytes) {
-      // Each tail may keep just less than a piece, and all those must fit too.
-      kept.tail->put_away(ample /
-                          std::max<std::uint64_t>(kPiecesPerAmpleMemory, 2 * tails_.size()));
+  if (!on_disk) complaint = on_disk.error().message;
+  if (kept.tail->has_pieces()) kept.tail->tidy();
+  const std::uint64_t memory_bytes = ledger_.memory_bytes;
+  if (memory_bytes > ledger_.ample_bytes && kept.has_grown()) {
+    if (memory_bytes > kMaxMemoryBytes) complaint = kMemoryIsFull;
+    if (memory_bytes > kSheddingMemoryBytes) {
+      kept.tail->shed();
+    } else if (on_disk) {
+      kept.tail->put_away(ledger_.piece_bytes);
     }
   }
-  ack.set_received(std::to_underlying(kept.tail->newest().received()));
-  ack.set_end(std::to_underlying(kept.tail->newest().end()));
-  ack.set_keeps_up(kept_up_at_ > env_.clock.steady() - kKeepingUpMemory);
-  ack.set_is_pong(request.has_ping());
-  callers_.send(*kept.writer, wire::pack(ack));
-  return {};
+  const bool keeps_up = kept_up_at_ > env_.clock.steady() - kKeepingUpMemory;
+  const bool is_first_complaint = !complaint.empty() && !std::exchange(kept.has_complained, true);
+  const bool has_changed = std::exchange(kept.keeps_up, keeps_up) != keeps_up;
+  if (!is_pinged && !is_first_complaint && !has_changed) return;
+  proto::FromKeeper news;
+  news.set_complaint(complaint);
+  news.set_keeps_up(keeps_up);
+  news.set_is_pong(is_pinged);
+  callers_.send(*kept.writer, wire::pack(news));
+}
+
+bool TailKeeper::Kept::has_grown() {
+  const Lsn received = tail->reach().received;
+  return std::exchange(last_seen, received) != received;
 }
 
 void TailKeeper::hang_up_on_writer(std::uint64_t id) {
@@ -333,7 +361,9 @@ void TailKeeper::part_from(wire::CallerId caller) {
   const auto known = tail_of_.extract(caller);
   const auto kept = known ? tails_.find(known.mapped()) : tails_.end();
   if (kept == tails_.end() || kept->second.writer != caller) return;
-  if (kept->second.tail->newest().received() == Lsn{}) return drop(kept->first);
+  callers_.stop_answering(caller);
+  kept->second.tail->tidy();
+  if (kept->second.tail->reach().received == Lsn{}) return drop(kept->first);
   kept->second.writer.reset();
   if (!sweep_timer_->is_set()) sweep_timer_->set(kSweepInterval);
   events_.on_orphans();
@@ -382,7 +412,7 @@ void TailKeeper::sweep() {
   sweep_unusable();
   for (const std::uint64_t id : orphans()) {
     sweep_timer_->set(kSweepInterval);
-    const std::string& shard = tails_.at(id).tail->newest().shard();
+    const std::string& shard = tails_.at(id).tail->shard();
     env_.etcd.get_latest(
         key_of(shard), lifetime_.guard([this, id, shard](Result<env::Entry> entry) {
           const auto key = parse_key(shard, std::move(entry));
@@ -399,12 +429,12 @@ void TailKeeper::sweep() {
 void TailKeeper::drop(std::uint64_t id) {
   auto kept = tails_.extract(id);
   if (!kept) return;
-  kept.mapped().tail->discard();  // A file that stays is swept again after the next start.
   // Whoever has fenced it must learn that it is gone.
   std::erase_if(tail_of_, [&](const auto& entry) {
     if (entry.second == id) callers_.drop(entry.first);
     return entry.second == id;
   });
+  kept.mapped().tail->discard();  // A file that stays is swept again after the next start.
   events_.on_orphans();
 }
 

@@ -2,6 +2,8 @@
 //
 // Invariants:
 //  - A tail has one writer, the channel that opened it, and no hole.
+//  - A tail that has a writer grows on another thread; see mirror/intake.h. One that has none does
+//    not, since its lane is stopped first. So a fence saves all that was ever acknowledged.
 //  - A tail is on disk, and takes no more records, before anyone is told where it ends.
 //  - A tail whose writer has gone is kept for as long as its shard's key names it, or may
 //    have forgotten it, unless the shard releases it.
@@ -16,10 +18,10 @@
 #include <set>
 
 #include "mirror/fence_room.h"
-#include "mirror/long_tail.h"
+#include "mirror/intake.h"
+#include "mirror/keeper_port.h"
 #include "mirror/pulse.h"
 #include "mirror/shard_key.h"
-#include "wire/callers.h"
 
 namespace tidemark::mirror {
 
@@ -44,8 +46,7 @@ class TailKeeper {
   void read(const std::string& shard, std::uint64_t id, Lsn from, Lsn to,
             Callback<Result<proto::Tail>> done) const;
   void note_keeping_up() { kept_up_at_ = env_.clock.steady(); }  // A shard of this node does.
-  // It then takes no more records: a tail that it saved would go when the right disk comes back.
-  void set_on_wrong_disk(bool is_wrong) { is_on_wrong_disk_ = is_wrong; }
+  void set_on_wrong_disk(bool is_wrong) { ledger_.is_on_wrong_disk = is_wrong; }
 
  private:
   struct Kept {
@@ -53,6 +54,13 @@ class TailKeeper {
     std::optional<wire::CallerId> writer;
     enum { kInMemory, kSaving, kSaved } place = kInMemory;
     std::vector<wire::CallerId> fencers;  // Waiting until it is saved.
+    std::unique_ptr<Intake> intake;
+    // What the writer was told.
+    bool has_complained = false;
+    bool keeps_up = false;
+    Lsn last_seen{};
+
+    bool has_grown();  // Since the last call.
   };
 
   struct Loaded {
@@ -62,9 +70,12 @@ class TailKeeper {
   void load();
   void on_loaded(Result<Loaded> loaded);
   void remove_stray_pieces(const std::vector<std::string>& names);
-  void on_request(wire::CallerId caller, proto::ToKeeper request, Bytes body);
-  Status serve(wire::CallerId caller, proto::ToKeeper request, Bytes body);
-  Status extend(Kept& kept, proto::ToKeeper request, Bytes body);
+  void on_request(wire::CallerId caller, const proto::ToKeeper& request);
+  Status serve(wire::CallerId caller, const proto::ToKeeper& request);
+  Status open(wire::CallerId caller, const proto::ToKeeper& request);
+  void size_pieces();
+  Status answer_ping(Kept& kept, const proto::ToKeeper& ping);
+  void look_after(Kept& kept, bool is_pinged);
   void fence(wire::CallerId caller, const proto::Tail& order);
   void release(wire::CallerId caller, std::uint64_t id);
   void hang_up_on_writer(std::uint64_t id);
@@ -87,7 +98,7 @@ class TailKeeper {
   std::uint64_t journal_bytes_;
   Events events_;
   bool has_loaded_ = false;
-  bool is_on_wrong_disk_ = false;
+  Ledger ledger_;
   Nanos kept_up_at_ = Nanos::min();
   std::map<std::uint64_t, Kept> tails_;
   std::set<std::uint64_t> unusable_;
@@ -99,7 +110,7 @@ class TailKeeper {
   std::unique_ptr<env::Timer> load_timer_;
   std::unique_ptr<env::Worker> worker_;
   FenceRoom room_;
-  wire::Callers<proto::ToKeeper> callers_;
+  KeeperPort callers_;  // After the tails, which its lanes extend until it is destroyed.
   Lifetime lifetime_;
 };
 

@@ -1,7 +1,9 @@
 #include "mirror/tail_keeper.h"
 
+#include <list>
+
 #include "mirror/checked_file.h"
-#include "mirror/run.h"
+#include "mirror/link.h"
 #include "simulator/expect.h"
 #include "store/tests/rig.h"
 #include "takeover/tests/site.h"
@@ -88,7 +90,7 @@ TEST(TailKeeper, SaysThatATailWithNoRecordIsLostWhenItIsFenced) {
   env::Network& network = site.machine(host(0)).env().network;
   auto call = [&](mirror::proto::ToKeeper request, env::ChannelEvents events) {
     auto channel = network.connect(host(1), mirror::kKeeperService, {}, std::move(events));
-    request.set_version(mirror::kTailVersion);
+    request.set_version(request.has_open() ? mirror::kLaneVersion : mirror::kTailVersion);
     channel->send(wire::pack(request));
     site.run_for(50ms);
     return channel;
@@ -119,27 +121,32 @@ TEST(TailKeeper, HoldsManyTailsOfJustUnderFourMebibytes) {
                                   {[] {}, [](const std::string&, const mirror::ShardKey&) {}});
   std::set<std::string> complaints;
   int whole_tails = 0;
-  auto on_ack = [&](const env::Message& message) {
-    const auto ack = wire::unpack<mirror::proto::FromKeeper>(message.head).value();
-    complaints.insert(ack.complaint());
-    if (Lsn{ack.end()} == owner.store->head()) ++whole_tails;
+  auto on_news = [&](const env::Message& message) {
+    complaints.insert(wire::unpack<mirror::proto::FromKeeper>(message.head).value().complaint());
   };
-  std::vector<std::unique_ptr<env::Channel>> writers;
+  auto on_ack = [&](ByteView ack) {
+    if (mirror::from_bytes<mirror::Ack>(ack).end == owner.store->head()) ++whole_tails;
+  };
+  const env::Env env = owner.machine.env();
+  std::list<env::Lane> writers;
   for (std::uint64_t id = 1; id <= 28; ++id) {
-    env::Channel& writer = *writers.emplace_back(owner.machine.env().network.connect(
-        "keeper", mirror::kKeeperService, {}, {on_ack, [](const Error&) {}}));
+    env::Lane& writer = writers.emplace_back(
+        env.loop, env.network.connect("keeper", mirror::kKeeperService, {}, {}),
+        env::ChannelEvents{on_news, [](const Error&) {}});
     mirror::proto::ToKeeper request;
-    request.set_version(mirror::kTailVersion);
+    request.set_version(mirror::kLaneVersion);
     request.mutable_open()->set_id(id);
-    writer.send(wire::pack(request));
-    mirror::RunReader reader(*owner.store, "secret");
+    writer.channel().send(wire::pack(request));
+    writer.open({.on_answer = on_ack});
+    mirror::RunSource source(*owner.store, "secret");
     for (Lsn at = begin; at < owner.store->head();) {
-      *request.mutable_run() = reader.read(at).value();
-      at = mirror::end_of(request.run());
-      Bytes records = std::exchange(*request.mutable_run()->mutable_data(), {});
-      writer.send(wire::pack(request, std::move(records)));
+      const mirror::Run run = source.run_from(at).value();
+      at = run.end();
+      writer.send_frame(source.head_of(&run), run.records);
       owner.world.run_for(10ms);
     }
+    request.set_ping(true);
+    writer.channel().send(wire::pack(request));
   }
   owner.world.run_for(1s);
   EXPECT_EQ(whole_tails, 28);

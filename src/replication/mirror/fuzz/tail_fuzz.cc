@@ -14,7 +14,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (!sent) return 0;
 
   mirror::Tail tail(sent->shard(), sent->id());
-  for (const auto& run : sent->runs()) std::ignore = tail.append(run);
+  for (const auto& run : sent->runs()) std::ignore = tail.append(mirror::view_of(run));
   tail.trim(Lsn{sent->end()}, Lsn{sent->durable()});
   const auto reloaded = mirror::Tail::decode(tail.encode());
   CHECK(reloaded && reloaded->end() == tail.end());

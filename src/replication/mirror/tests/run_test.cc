@@ -44,13 +44,13 @@ class Runs : public store::StoreTest {
 // check-each-run
 TEST_F(Runs, AFlippedBitIsNeitherKeptNorHandedOn) {
   proto::Tail part;
-  *part.add_runs() = RunReader(*store, "secret").read(begin).value();
+  *part.add_runs() = copy_of(RunReader(*store, "secret").read(begin).value());
   expect_the_records(part);
   Bytes& data = *part.mutable_runs(0)->mutable_data();
   for (std::size_t at = 0; at < data.size(); ++at) {
     data[at] ^= 4;
     const bool is_padding = (at >= 59 && at < 64) || at >= data.size() - 4;
-    EXPECT_EQ(Tail("s", 1).append(part.runs(0)).has_value(), is_padding) << at;
+    EXPECT_EQ(Tail("s", 1).append(view_of(part.runs(0))).has_value(), is_padding) << at;
     EXPECT_EQ(records_of(part, begin, kVolumes).has_value(), is_padding) << at;
     data[at] ^= 4;
   }
@@ -65,8 +65,8 @@ TEST_F(Runs, RememberedVouchersEqualFreshOnesWhereverARunBegins) {
     store->append_write(kLog, 0, ByteView(Bytes(1 + random() % 600, 'x')));
     if (random() % 3 == 0) continue;
     const Lsn from = begins[begins.size() - 1 - random() % std::min<std::size_t>(begins.size(), 9)];
-    EXPECT_EQ(reader.read(from).value().SerializeAsString(),
-              RunReader(*store, "secret").read(from).value().SerializeAsString());
+    EXPECT_EQ(copy_of(reader.read(from).value()).SerializeAsString(),
+              copy_of(RunReader(*store, "secret").read(from).value()).SerializeAsString());
   }
 }
 

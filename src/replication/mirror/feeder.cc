@@ -1,0 +1,132 @@
+#include "mirror/feeder.h"
+
+#include <algorithm>
+
+namespace tidemark::mirror {
+namespace {
+
+constexpr int kPatienceFactor = 4;
+constexpr Nanos kLeastPatience = 500us;
+constexpr Nanos kMostPatience = 8ms;
+// To set a timer and clear it costs more than a frame does. A busy shard's events come often enough
+// to look at the clock, so its timer is only a backstop: it runs at least this long, and to its
+// end.
+constexpr Nanos kBackstop = 2ms;
+constexpr std::uint64_t kBatchBytes = 128 * kKiB;  // So that the smallest journal still has them.
+
+void smooth(Nanos& usual, Nanos last) { usual += (std::min(last, kMostPatience) - usual) / 16; }
+
+}  // namespace
+
+Feeder::Feeder(env::Env env, RunSource& source, cut::Budget& budget)
+    : clock_(env.clock),
+      source_(source),
+      store_(source.store()),
+      budget_(budget),
+      usual_gap_(kMostPatience),
+      timer_(env.loop.timer([this] { feed(); })) {}
+
+void Feeder::feed() {
+  if (Link* first = foremost()) {
+    exchange_with(*first);
+  } else {
+    exchange_.reset();
+  }
+  is_key_changing() ? ask_all() : send_batches();
+}
+
+void Feeder::tick() {
+  if (foremost() == nullptr) stopwatch_.clear();
+  // A read may wait for a link that the key has named since the targets were set.
+  for (const auto& link : targets_.others) {
+    if (link->is_live()) link->ask_for_the_round();
+  }
+}
+
+Link* Feeder::foremost() const {
+  const auto progress = [](const Link& link) { return std::pair(link.end(), link.vouched_for()); };
+  Link* best = nullptr;
+  for (const auto& link : targets_.others) {
+    if (link->is_live() && (best == nullptr || progress(*link) > progress(*best)))
+      best = link.get();
+  }
+  return best;
+}
+
+Round Feeder::vouched() const {
+  Round round{};
+  for (const auto& link : targets_.others) round = std::max(round, link->vouched_for());
+  return round;
+}
+
+// The first to answer may then be one that some value of the key does not name.
+bool Feeder::is_key_changing() const {
+  std::size_t live = 0;
+  std::size_t settled = 0;
+  for (const auto& link : targets_.others) {
+    if (!link->is_live()) continue;
+    ++live;
+    if (link->is_sound() && std::ranges::count(targets_.named, link) == 1) ++settled;
+  }
+  return live > 1 && !targets_.named.empty() && (settled < live || targets_.named.size() > live);
+}
+
+Nanos Feeder::patience() const {
+  return std::clamp(kPatienceFactor * usual_exchange_, kLeastPatience, kMostPatience);
+}
+
+void Feeder::exchange_with(Link& first) {
+  const Nanos now = clock_.steady();
+  const Lsn head = store_.head();
+  const Lsn durable = store_.durable();
+  const Round vouched_for = vouched();
+  const bool is_busy = usual_gap_ < kBackstop;
+  stopwatch_.advance(durable, first.end(), now,
+                     [&](Nanos wait) { budget_.note_mirror_wait(wait); });
+  if (exchange_ && first.end() >= exchange_->until && vouched_for >= exchange_->round) {
+    smooth(usual_exchange_, now - exchange_->began);
+    exchange_.reset();
+    if (!is_busy) timer_->cancel();
+    headway_.note_answer(first.end(), now);
+  }
+  headway_.note_journal(head, durable, now);
+
+  const bool has_a_read = vouched_for < source_.round();
+  if (!exchange_) {
+    if (!has_a_read && (first.end() >= head || headway_.may_rest(usual_exchange_, now))) return;
+    exchange_ = {head, source_.round(), now, now + patience()};
+    smooth(usual_gap_, now - std::exchange(last_began_, now));
+  }
+  if (now >= exchange_->late_at) {
+    exchange_->late_at = now + patience();
+    ask_all();
+  } else if (first.sent() < exchange_->until ||
+             std::max(first.asked_for(), vouched_for) < exchange_->round) {
+    ask(first);
+  }
+  // Until the disk has a write, the end of that is an event to come, and an answer is of no use.
+  if ((has_a_read || first.end() < durable) && !timer_->is_set()) {
+    timer_->set(std::max(exchange_->late_at - now, is_busy ? kBackstop : 0ns));
+  }
+}
+
+void Feeder::ask(Link& link) {
+  link.pump();
+  if (link.is_live()) link.ask_for_the_round();
+}
+
+void Feeder::ask_all() {
+  for (const auto& link : targets_.others) ask(*link);
+  send_batches();
+}
+
+void Feeder::send_batches() {
+  // What the applier has taken may soon leave the journal.
+  const std::uint64_t most_unsent = std::min(kBatchBytes - 1, store_.head() - store_.scheduled());
+  for (const auto& link : targets_.others) {
+    if (link->unsent_bytes() > most_unsent) link->pump();
+  }
+  if (targets_.own && targets_.own->unsent_bytes() > most_unsent) targets_.own->pump();
+}
+
+}  // namespace tidemark::mirror

@@ -1,0 +1,64 @@
+// Decides when each of a shard's links gets the journal's new records, and the rounds of its reads.
+//
+// One answer is enough, and frames cost more than their bytes. So the neighbour that is furthest
+// ahead is asked, one exchange at a time: frames grow instead of multiplying when the nodes are
+// busy. The other gets records in batches, and is asked at once only if the first is late.
+//
+// It decides only how soon an answer comes. Which answers count is takeover/guard.h's to say.
+#pragma once
+
+#include "cut/budget.h"
+#include "mirror/headway.h"
+#include "mirror/link.h"
+#include "mirror/stopwatch.h"
+
+namespace tidemark::mirror {
+
+class Feeder {
+ public:
+  struct Targets {
+    Links others;
+    std::shared_ptr<Link> own;  // To the shard's own node, if any. Nothing waits for it.
+    Links named;                // By each value that the key may have.
+  };
+
+  Feeder(env::Env env, RunSource& source, cut::Budget& budget);
+
+  void set_targets(Targets targets) { targets_ = std::move(targets); }
+  void feed();  // Call when the journal, its disk, the round or a link has moved.
+  void tick();
+  void time_write() { stopwatch_.add_write(store_.head()); }
+
+ private:
+  // What the first neighbour has yet to answer for.
+  struct Exchange {
+    Lsn until{};
+    Round round{};
+    Nanos began{};
+    Nanos late_at{};
+  };
+
+  Link* foremost() const;
+  Round vouched() const;
+  bool is_key_changing() const;
+  void exchange_with(Link& first);
+  static void ask(Link& link);
+  void ask_all();
+  void send_batches();
+  Nanos patience() const;
+
+  const env::Clock& clock_;
+  RunSource& source_;
+  const store::Store& store_;
+  cut::Budget& budget_;
+  Targets targets_;
+  std::optional<Exchange> exchange_;
+  Nanos usual_exchange_{};
+  Nanos last_began_{};
+  Nanos usual_gap_;  // From the beginning of one exchange to that of the next.
+  Headway headway_;
+  Stopwatch stopwatch_;
+  std::unique_ptr<env::Timer> timer_;
+};
+
+}  // namespace tidemark::mirror
