@@ -96,7 +96,7 @@ endef
 # The other folders' tests run their code on one thread.
 test-races: override BUILD = build-sanitize-thread
 test-races:
-	$(call sanitized,thread,os etcd nbd)
+	$(call sanitized,thread,os etcd nbd mirror)
 
 # These test whole simulated groups, which takes too long here. The seeds run their code.
 SIMULATED = history node rejoin restore simulator takeover

@@ -69,3 +69,17 @@ def test_system_calls(lab: Lab, host: Path) -> None:
     print(summary.read_text())
     calls = int(summary.read_text().split()[-2])
     assert_within(calls, began, each_write=18, each_second=2500)
+
+
+def test_a_mirror_answers_without_waking_its_loop(lab: Lab, host: Path) -> None:
+    def wakeups(of_lanes: bool) -> int:
+        mirrors = [Path("/proc") / str(lab.members()[name]["pid"]) for name in ["east-1", "east-2"]]
+        return sum(int((task / "status").read_text().split("\nvoluntary_ctxt_switches:")[1]
+                       .split()[0])
+                   for mirror in mirrors for task in mirror.glob("task/*")
+                   if ((task / "comm").read_text() == "lane\n") == of_lanes)
+
+    began, lanes, others = time.monotonic(), wakeups(True), wakeups(False)
+    write(lab)
+    assert wakeups(True) - lanes >= WRITES / 2
+    assert_within(wakeups(False) - others, began, each_write=0.1, each_second=1600)

@@ -43,7 +43,8 @@ class Receipts {
   void await(Lsn lsn);  // Some answer waits for that position, which has been told.
   void await(mirror::Round round);
   void take_from_peer(const mirror::proto::Receipt& receipt);
-  void step();  // Call when a witness has answered or failed.
+  void doubt_the_peers() { are_peers_slow_ = true; }  // Until one answers promptly.
+  void step();                                        // Call when a witness has answered or failed.
   void end() { is_ended_ = true; }
 
   Lsn answerable() const;

@@ -195,7 +195,8 @@ bool Guard::check_lease(mirror::Round round) {
 void Guard::on_link_change() {
   const mirror::Links& links = neighbours_.all();
   const bool is_steady = links.size() == registered_.size() && count_sound(links) == links.size() &&
-                         count_open(registered_) == links.size() && proposed_.empty();
+                         count_open(registered_) == links.size() && proposed_.empty() &&
+                         !neighbours_.are_silent();
   if (!is_steady) return step();
   if (advance()) events_.on_answerable();
 }
@@ -381,8 +382,8 @@ void Guard::watch_waiting() {
 mirror::Links Guard::wanted_links() {
   const Nanos now = pulse_.running_time();
   // A starved node's wait is its own, and it will need its mirrors to be taken over.
-  const bool is_stuck =
-      waiting_since_ && now - *waiting_since_ >= kLongestWait && !pulse_.is_starved();
+  const bool has_waited = waiting_since_ && now - *waiting_since_ >= kLongestWait;
+  const bool is_stuck = (has_waited || neighbours_.are_silent()) && !pulse_.is_starved();
   const bool may_mirror = !behind_until_ &&
                           (is_displaced_ ? mirrors_before_unsealing() : !is_stuck) &&
                           key_.problem().empty() && neighbours_.obstacle().empty();

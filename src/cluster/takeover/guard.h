@@ -71,6 +71,7 @@ class Guard {
   bool is_mirrored() const;
   // Every answer waits for a neighbour's tail. If not, it needs notes/receipts.h.
   bool rests_on_tails() const;
+  bool are_neighbours_silent() const { return neighbours_.are_silent(); }
   std::optional<Lsn> last_delivered() const { return last_delivered_; }
   // Whether the key has a value that allows that, or may get one from a swap in doubt.
   bool may_be_handed_over() const;

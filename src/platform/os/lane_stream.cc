@@ -37,7 +37,8 @@ LaneStream::LaneStream(const env::Clock& clock, Reactor& reactor, LaneThreads& t
   }
   const auto thread = threads.least_busy();
   thread_ = thread.value_or(nullptr);
-  const Status started = thread ? thread_->add(descriptor_, *this) : std::unexpected(thread.error());
+  const Status started =
+      thread ? thread_->add(descriptor_, *this) : std::unexpected(thread.error());
   if (started) return;
   thread_ = nullptr;
   errands_.end = started.error();

@@ -5,32 +5,32 @@
 namespace tidemark::mirror {
 namespace {
 
-constexpr int kPatienceFactor = 4;
 constexpr Nanos kLeastPatience = 500us;
-constexpr Nanos kMostPatience = 8ms;
+constexpr Nanos kLongestCounted = 8ms;
 // To set a timer and clear it costs more than a frame does. A busy shard's events come often enough
 // to look at the clock, so its timer is only a backstop: it runs at least this long, and to its
 // end.
 constexpr Nanos kBackstop = 2ms;
 constexpr std::uint64_t kBatchBytes = 128 * kKiB;  // So that the smallest journal still has them.
 
-void smooth(Nanos& usual, Nanos last) { usual += (std::min(last, kMostPatience) - usual) / 16; }
+void smooth(Nanos& usual, Nanos last) { usual += (std::min(last, kLongestCounted) - usual) / 16; }
 
 }  // namespace
 
-Feeder::Feeder(env::Env env, RunSource& source, cut::Budget& budget)
+Feeder::Feeder(env::Env env, RunSource& source, cut::Budget& budget, Callback<> on_silence)
     : clock_(env.clock),
       source_(source),
       store_(source.store()),
       budget_(budget),
-      usual_gap_(kMostPatience),
-      timer_(env.loop.timer([this] { feed(); })) {}
+      usual_gap_(kLongestCounted),
+      on_silence_(std::move(on_silence)),
+      timer_(env.loop.timer([this] { on_timer(); })) {}
 
 void Feeder::feed() {
   if (Link* first = foremost()) {
     exchange_with(*first);
   } else {
-    exchange_.reset();
+    end_exchange();
   }
   is_key_changing() ? ask_all() : send_batches();
 }
@@ -71,9 +71,7 @@ bool Feeder::is_key_changing() const {
   return live > 1 && !targets_.named.empty() && (settled < live || targets_.named.size() > live);
 }
 
-Nanos Feeder::patience() const {
-  return std::clamp(kPatienceFactor * usual_exchange_, kLeastPatience, kMostPatience);
-}
+Nanos Feeder::patience() const { return std::max(usual_exchange_, kLeastPatience); }
 
 void Feeder::exchange_with(Link& first) {
   const Nanos now = clock_.steady();
@@ -85,7 +83,8 @@ void Feeder::exchange_with(Link& first) {
                      [&](Nanos wait) { budget_.note_mirror_wait(wait); });
   if (exchange_ && first.end() >= exchange_->until && vouched_for >= exchange_->round) {
     smooth(usual_exchange_, now - exchange_->began);
-    exchange_.reset();
+    silence_.note_exchange(now - exchange_->began, now);
+    end_exchange();
     if (!is_busy) timer_->cancel();
     headway_.note_answer(first.end(), now);
   }
@@ -105,9 +104,29 @@ void Feeder::exchange_with(Link& first) {
     ask(first);
   }
   // Until the disk has a write, the end of that is an event to come, and an answer is of no use.
-  if ((has_a_read || first.end() < durable) && !timer_->is_set()) {
-    timer_->set(std::max(exchange_->late_at - now, is_busy ? kBackstop : 0ns));
-  }
+  if (!has_a_read && first.end() >= durable) return;
+  silence_.look(acks(), now);
+  if (timer_->is_set() || is_silence_told_) return;
+  timer_->set(std::max(exchange_->late_at - now, is_busy ? kBackstop : 0ns));
+}
+
+void Feeder::end_exchange() {
+  exchange_.reset();
+  silence_.end();
+  is_silence_told_ = false;
+}
+
+std::uint64_t Feeder::acks() const {
+  std::uint64_t acks = 0;
+  for (const auto& link : targets_.others) acks += link->acks();
+  return acks;
+}
+
+// The loop has read the answers that had come before it runs a timer.
+void Feeder::on_timer() {
+  feed();
+  if (!silence_.is_too_long(usual_exchange_) || std::exchange(is_silence_told_, true)) return;
+  on_silence_();
 }
 
 void Feeder::ask(Link& link) {

@@ -10,6 +10,7 @@
 #include "cut/budget.h"
 #include "mirror/headway.h"
 #include "mirror/link.h"
+#include "mirror/silence.h"
 #include "mirror/stopwatch.h"
 
 namespace tidemark::mirror {
@@ -22,11 +23,13 @@ class Feeder {
     Links named;                // By each value that the key may have.
   };
 
-  Feeder(env::Env env, RunSource& source, cut::Budget& budget);
+  // `on_silence` comes from a timer, once are_all_silent() has become true.
+  Feeder(env::Env env, RunSource& source, cut::Budget& budget, Callback<> on_silence);
 
   void set_targets(Targets targets) { targets_ = std::move(targets); }
   void feed();  // Call when the journal, its disk, the round or a link has moved.
   void tick();
+  bool are_all_silent() const { return is_silence_told_; }
   void time_write() { stopwatch_.add_write(store_.head()); }
 
  private:
@@ -45,6 +48,9 @@ class Feeder {
   static void ask(Link& link);
   void ask_all();
   void send_batches();
+  void on_timer();
+  void end_exchange();
+  std::uint64_t acks() const;
   Nanos patience() const;
 
   const env::Clock& clock_;
@@ -56,6 +62,9 @@ class Feeder {
   Nanos usual_exchange_{};
   Nanos last_began_{};
   Nanos usual_gap_;  // From the beginning of one exchange to that of the next.
+  Silence silence_;
+  bool is_silence_told_ = false;
+  Callback<> on_silence_;
   Headway headway_;
   Stopwatch stopwatch_;
   std::unique_ptr<env::Timer> timer_;

@@ -206,6 +206,7 @@ Status Link::on_message(const env::Message& message) {
 }
 
 Status Link::on_ack(ByteView bytes) {
+  ++acks_;
   unacked_ticks_ = 0;
   if (bytes.size() != sizeof(Ack)) return fail("{}", kNonsense);
   const auto ack = from_bytes<Ack>(bytes);

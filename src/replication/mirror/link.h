@@ -84,6 +84,7 @@ class Link {
   bool keeps_up() const { return is_open() && keeps_up_; }
   bool was_refused() const { return was_refused_; }
   Lsn begin() const { return begin_; }  // Before any of it was trimmed.
+  std::uint64_t acks() const { return acks_; }
   Lsn end() const { return end_; }  // The neighbour's tail reached this. It stays after a close.
   const std::string& problem() const { return problem_; }
 
@@ -122,6 +123,7 @@ class Link {
   bool was_refused_ = false;
   bool has_answered_ = false;
   bool keeps_up_ = false;
+  std::uint64_t acks_ = 0;
   int unacked_ticks_ = 0;
   int unponged_ticks_ = 0;
   std::unique_ptr<env::Dialer> releaser_;

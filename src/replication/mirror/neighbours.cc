@@ -39,7 +39,7 @@ Neighbours::Neighbours(env::Env env, store::Store& store, cut::Budget& budget, O
       options_(std::move(options)),
       on_change_(std::move(on_change)),
       source_(store, options_.secret),
-      feeder_(std::make_unique<Feeder>(env, source_, budget)) {}
+      feeder_(std::make_unique<Feeder>(env, source_, budget, on_change_)) {}
 
 Neighbours::~Neighbours() = default;
 
@@ -195,6 +195,8 @@ Round Neighbours::begin_round() {
   feeder_->feed();
   return round;
 }
+
+bool Neighbours::are_silent() const { return feeder_->are_all_silent(); }
 
 void Neighbours::time_write() { feeder_->time_write(); }
 

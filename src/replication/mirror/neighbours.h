@@ -40,6 +40,8 @@ class Neighbours {
   // Times the write that ends at the journal's head.
   void time_write();
 
+  // None has answered for far longer than of late, though a request waits. on_change says so.
+  bool are_silent() const;
   // The live links to mirror on. Empty if there are too few.
   Links best() const;
   bool has_records_from(Lsn lsn) const { return source_.has_records_from(lsn); }

@@ -368,6 +368,8 @@ void Primary::make_room_for_a_long_write() {
 void Primary::on_answerable() {
   // Before the replies: a copy of the disk that lacks an answered write must not pass as current.
   if (guard_ && (frontend_ || is_sealing_)) {
+    // The peers are most likely those same neighbours.
+    if (guard_->are_neighbours_silent()) start_check_->receipts().doubt_the_peers();
     start_check_->tell(guard_->is_mirrored() ? kNoteGapMirrored : 0ns);
   }
   if (frontend_) frontend_->on_store_progress();

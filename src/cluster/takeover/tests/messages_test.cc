@@ -75,5 +75,30 @@ TEST(Messages, ANeighbourThatHangsCostsAWriteUnderThreeMilliseconds) {
   }
 }
 
+TEST(Messages, TwoNeighboursThatHangCostAWriteUnderFiftyMilliseconds) {
+  for (const std::uint64_t seed : {1, 2, 3}) {
+    Site site(seed);
+    ASSERT_OK(site.start_mirrored());
+    const int writer = site.leader() + 1;
+    site.measure(std::nullopt);
+    site.run_for(500ms);
+    for (const int next : {1, 2}) site.machine(host(writer + next)).pause();
+    Nanos longest{};
+    int answers = 0;
+    for (int write = 0; write < 1000; ++write) {
+      site.client(writer).write({0, 0, 512}, false, [&, sent = site.world().now()] {
+        longest = std::max(longest, site.world().now() - sent);
+        ++answers;
+      });
+      site.run_for(2ms);
+    }
+    site.run_for(50ms);
+    RecordProperty(fmt::format("ms{}", seed), static_cast<int>(longest / 1ms));
+    EXPECT_EQ(answers, 1000);
+    EXPECT_LT(longest, 50ms);
+    EXPECT_OK(site.recover());
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::takeover
