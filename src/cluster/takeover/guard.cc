@@ -383,7 +383,9 @@ mirror::Links Guard::wanted_links() {
   const Nanos now = pulse_.running_time();
   // A starved node's wait is its own, and it will need its mirrors to be taken over.
   const bool has_waited = waiting_since_ && now - *waiting_since_ >= kLongestWait;
-  const bool is_stuck = (has_waited || neighbours_.are_silent()) && !pulse_.is_starved();
+  // A crash while it is alone would cost the tails of a backlog, so those get the longer wait.
+  const bool is_early = neighbours_.are_silent() && (is_replaceable() || registered_.empty());
+  const bool is_stuck = (has_waited || is_early) && !pulse_.is_starved();
   const bool may_mirror = !behind_until_ &&
                           (is_displaced_ ? mirrors_before_unsealing() : !is_stuck) &&
                           key_.problem().empty() && neighbours_.obstacle().empty();

@@ -78,7 +78,7 @@ std::vector<std::string> Neighbours::wanted_nodes(Lsn begin, bool is_alone) cons
   // journal.
   const bool may_lose_all = is_alone && has_records_from(begin) &&
                             std::ranges::any_of(others, &Link::is_live) &&
-                            std::ranges::all_of(others, &Link::is_late);
+                            (are_silent() || std::ranges::all_of(others, &Link::is_late));
   if ((has_lost_all || may_lose_all) && !is_shunned(own) &&
       rule_holds("keep-the-tail-while-alone")) {
     nodes.push_back(own);
