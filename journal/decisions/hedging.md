@@ -1,0 +1,23 @@
+# Asking the second mirror, and going alone
+
+## The problem
+
+The second neighbour was asked after four usual exchanges. On a jittery network that is most of a write's p99. When both hung, the shard went alone only at a
+tick after 250 ms, and its slowest write took 334 ms.
+
+## What was built
+
+| Rule | Why |
+|---|---|
+| The second is asked after one usual exchange, and 0.5 ms at least. | The floor keeps a quick network from ever doing so. |
+| A timer is set only once a request waits for a mirror alone. | Until then the end of the disk's write is an event to come. |
+| A busy shard's timer runs for 2 ms, and is never cleared. | Its events look at the clock. A hung neighbour must cost a write under 3 ms. |
+| It goes alone after 20 ms of silence, ten usual exchanges, and three times the slowest exchange of late. | A crowded machine raises its own limit. |
+| A gap of over 12 ms between two looks begins the count anew. | The neighbours may have stalled with this process. |
+| It then asks etcd for receipts at once. | Its peers are most likely the same two nodes, and would cost 100 ms more. |
+| It does not propose the same neighbours until one answers. | They count as sound for 0.6 s, and each proposal holds writes again. |
+
+## What failed
+
+Going alone early whatever the backlog failed `Trails.SoCanOneWhoseDiskWasAheadOfItsNeighbours`. A host was cut off for 50 ms in an outage of the link, and killed.
+Its key named no tails by then, so the backlog had no mirrors until the link came back. A shard whose tails could not be made again from memory keeps the 250 ms.
