@@ -29,6 +29,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Cuts that no sick host holds up](decisions/grid.md)
 - [The group holds its config](decisions/group-config.md)
 - [Handing a shard over](decisions/handover.md)
+- [Asking the second mirror, and going alone](decisions/hedging.md)
 - [Drills, verify and history](decisions/history.md)
 - [JSON and exit codes](decisions/json.md)
 - [The lab's network](decisions/lab-link.md)
@@ -39,6 +40,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Block devices and targets](decisions/map.md)
 - [Changing the members and the volumes](decisions/members.md)
 - [Mending from other copies](decisions/mending.md)
+- [The mirror lane](decisions/mirror-lane.md)
 - [Mirrors that fit the 1 ms, and outlast an outage](decisions/mirrors.md)
 - [Moving a shard: names, engines and the proxy](decisions/move.md)
 - [Moving and reading whole volumes](decisions/moving.md)
