@@ -31,6 +31,7 @@ NEEDS = {
         "tests/replication/test_bench.py",
         "tests/replication/test_chaos.py",
         "tests/replication/test_clocks.py",
+        "tests/replication/test_silent_standby.py",
         "tests/replication/test_write_costs.py",
         "tests/upgrade/test_released.py::test_a_group_that_restarts_together",
     ),

@@ -11,6 +11,7 @@ constexpr std::size_t kMostMarks = 1024;
 constexpr Nanos kLeastQueue = 5ms;
 constexpr Nanos kQueueMemory = 250ms;
 constexpr double kQueuedShareOfFullLink = 0.2;
+constexpr Nanos kLeastMemory = 1500ms;  // A delay that outlasts a surge is a longer route.
 constexpr Nanos kUsualMemory = 5s;
 // Less leaves the link idle after a surge, and more overflows a queue of one round trip within it.
 constexpr double kSpanInLeastTrips = 1.4;
@@ -42,8 +43,13 @@ void Horizon::note_received(std::uint64_t end, Nanos round_trip, Nanos now) {
   while (!marks_.empty() && marks_.front().end <= end) marks_.pop_front();
 
   const double trip_s = to_seconds(round_trip);
-  if (usual_s_ == 0) least_s_ = usual_s_ = trip_s;
+  if (usual_s_ == 0) least_s_ = usual_s_ = next_least_s_ = trip_s;
   least_s_ = std::min(least_s_, trip_s);
+  next_least_s_ = std::min(next_least_s_, trip_s);
+  if (now - least_renewed_at_ >= kLeastMemory) {
+    least_s_ = std::exchange(next_least_s_, trip_s);
+    least_renewed_at_ = now;
+  }
   const bool has_queued = trip_s - least_s_ > std::max(to_seconds(kLeastQueue), least_s_ / 7);
   const Nanos passed = now - std::exchange(received_at_, now);
   if (trip_s < kStallInSpans * span_s())

@@ -35,10 +35,12 @@ class Horizon {
 
   std::deque<Mark> marks_;  // Of what has not been received. Past a bound the oldest are dropped.
   std::uint64_t received_ = 0;
-  double least_s_ = 0;  // These two are of round trips.
+  double least_s_ = 0;  // These three are of round trips.
+  double next_least_s_ = 0;
   double usual_s_ = 0;
   double queued_share_ = 0;  // Of the recent round trips.
   double stretch_ = 1;       // Of the span, while that leaves the link idle.
+  Nanos least_renewed_at_{};
   Nanos received_at_{};
   bool has_held_ = false;  // Since then.
 };
