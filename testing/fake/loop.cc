@@ -2,9 +2,35 @@
 
 #include <algorithm>
 #include <deque>
+#include <numeric>
 #include <utility>
 
+#include "env/side_by_side.h"
+
 namespace tidemark::fake {
+namespace {
+
+// While it lives, tasks that may run side by side run in a random order.
+class Shuffler final : public env::Team {
+ public:
+  explicit Shuffler(Random& random) : random_(random) { set_for_this_thread(this); }
+  ~Shuffler() override { set_for_this_thread(nullptr); }
+
+  void run(std::size_t count, std::size_t /*most_at_once*/,
+           const std::function<void(std::size_t)>& task) override {
+    std::vector<std::size_t> left(count);
+    std::iota(left.begin(), left.end(), 0);
+    for (; !left.empty(); left.pop_back()) {
+      std::swap(left[random_.below(left.size())], left.back());
+      task(left.back());
+    }
+  }
+
+ private:
+  Random& random_;
+};
+
+}  // namespace
 
 class Loop::Timer final : public env::Timer {
  public:
@@ -51,6 +77,7 @@ class Loop::Worker final : public env::Worker {
     schedule(last_job_, [this, work = std::move(work)]() mutable {
       if (priority_ == env::Priority::kBrief) return work();  // It may do what the loop may.
       const DiskCounters before = loop_.disk_.counters();
+      const Shuffler team(loop_.scheduler_.random());
       loop_.is_in_job_ = true;
       work();
       loop_.is_in_job_ = false;

@@ -1,20 +1,17 @@
 #include "os/worker.h"
 
-#include <pthread.h>
-
 #include <algorithm>
 
 #include "os/cores.h"
-#include "os/scheduling.h"
+#include "os/thread_pool.h"
 
 namespace tidemark::os {
 namespace {
-constexpr std::size_t kLongestThreadName = 15;
 constexpr Nanos kLongestQuickJob = 80us;
 }  // namespace
 
 JobQueue::JobQueue(env::Loop& loop, std::string_view name, env::Priority priority)
-    : loop_(loop), name_(name.substr(0, kLongestThreadName)), priority_(priority) {}
+    : loop_(loop), priority_(priority), threads_(ThreadPool::of(name, priority)) {}
 
 bool JobQueue::add(Callback<> work, Callback<> done) {
   const bool reports = done != nullptr;
@@ -32,8 +29,7 @@ void JobQueue::leave_to_own_thread() {
     if (is_closed_) return;
     charge_ = Charge::kOwnThread;
   }
-  changed_.notify_one();
-  if (!thread_.joinable()) thread_ = std::thread([this] { serve(); });
+  threads_.lend([self = shared_from_this()] { self->serve(); });
 }
 
 void JobQueue::close() {
@@ -42,10 +38,8 @@ void JobQueue::close() {
     std::unique_lock lock(mutex_);
     is_closed_ = true;
     dropped.swap(jobs_);
-    changed_.notify_all();
-    changed_.wait(lock, [this] { return !is_running_; });
+    changed_.wait(lock, [this] { return !is_running_ && servers_ == 0; });
   }
-  if (thread_.joinable()) thread_.join();
   std::exchange(dones_, {});
 }
 
@@ -74,21 +68,19 @@ bool JobQueue::has_more() {
 }
 
 void JobQueue::serve() {
-  pthread_setname_np(pthread_self(), name_.c_str());
-  schedule_as(priority_);
-  for (;;) {
-    {
-      std::unique_lock lock(mutex_);
-      changed_.wait(lock, [this] { return is_closed_ || charge_ == Charge::kOwnThread; });
-      if (is_closed_) return;
-    }
-    for (bool goes_on = true; goes_on;) {
-      keep_to_cores_of(priority_);
-      Callback<> finished = run_one();
-      goes_on = has_more();  // First, so that a job which the report adds finds the queue idle.
-      if (finished) loop_.post(std::move(finished));
-    }
+  {
+    const std::scoped_lock lock(mutex_);
+    if (is_closed_) return;
+    ++servers_;
   }
+  for (bool goes_on = true; goes_on;) {
+    keep_to_cores_of(priority_);
+    Callback<> finished = run_one();
+    goes_on = has_more();  // First, so that a job which the report adds finds the queue idle.
+    if (finished) loop_.post(std::move(finished));
+  }
+  const std::scoped_lock lock(mutex_);
+  if (--servers_ == 0 && is_closed_) changed_.notify_all();
 }
 
 // One trip to the loop reports every job that finishes before it arrives.

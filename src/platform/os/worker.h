@@ -1,4 +1,4 @@
-// A worker: a queue of jobs, with a thread that starts when it is first needed.
+// A worker: a queue of jobs, which borrows a thread while it has any.
 #pragma once
 
 #include <atomic>
@@ -42,9 +42,8 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
   void report();
 
   env::Loop& loop_;
-  const std::string name_;
   const env::Priority priority_;
-  std::thread thread_;
+  class ThreadPool& threads_;
   std::deque<Callback<>> dones_;  // Loop only.
   std::atomic<std::size_t> finished_ = 0;
   std::atomic<int> slowness_ = 0;
@@ -53,6 +52,7 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
   std::deque<Job> jobs_;
   Charge charge_ = Charge::kNobody;
   bool is_running_ = false;
+  int servers_ = 0;  // Borrowed threads that may still use the loop.
   bool is_closed_ = false;
   std::condition_variable changed_;
 };
