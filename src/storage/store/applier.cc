@@ -15,6 +15,8 @@ namespace tidemark::store {
 namespace {
 
 constexpr std::ptrdiff_t kBatchRecords = 8192;  // Zeroes take little journal, and as much time.
+constexpr std::uint64_t kLeastBatchBytes = 64 * kKiB;
+constexpr std::uint64_t kMostBatchBytes = 8 * kMiB;
 constexpr std::size_t kMostLayers = 16;  // Beyond these, records wait for the oldest to drain.
 // Ahead of the device. A checkpoint waits for them, and the journal's room for that.
 constexpr std::uint64_t kMostDirtyBytes = 8 * kMiB;
@@ -26,34 +28,8 @@ constexpr Nanos kPastCacheTime = 10s;  // After the disk was last behind.
 constexpr Nanos kDrainStepTime = 200ms;
 constexpr std::uint64_t kMostDrainBytes = 32 * kMiB;
 constexpr std::uint64_t kMostShownBytes = 16 * kMiB;  // An observer reads no further ahead.
+constexpr int kDrainsShare = 4;                       // One part in so many, at least.
 constexpr Nanos kRetryPause = 100ms;
-
-std::vector<Record> widened(std::span<const Record> exact, ApplyObserver::Rounding rounding,
-                            const Volumes& volumes) {
-  using enum ApplyObserver::Rounding;
-  std::vector<Record> records(exact.begin(), exact.end());
-  for (Record& record : records) {
-    Extent& extent = record.extent;
-    if (record.kind == RecordKind::kNote || extent.length == 0) continue;
-    extent = volumes.held_part(extent);
-    if (extent.length == 0) record.kind = RecordKind::kNote;
-    if (extent.length == 0 || rounding == kExact) continue;
-    extent = whole_cells(extent);
-    if (rounding != kBlocks) continue;
-    extent = whole_blocks(extent, std::max(extent.end(), volumes.size(extent.volume).value_or(0)));
-  }
-  return records;
-}
-
-// Removes each observer from the list once it has seen the records, so none sees them twice.
-Status show(std::vector<std::shared_ptr<ApplyObserver>>& observers, Image& image,
-            const Volumes& volumes, std::span<const Record> exact) {
-  for (; !observers.empty(); observers.erase(observers.begin())) {
-    ApplyObserver& observer = *observers.front();
-    TRY(as_passing(observer.before_apply(image, widened(exact, observer.rounding(), volumes))));
-  }
-  return {};
-}
 
 // Older layers forget first, so that a reader never meets their content.
 Status apply_under(const Stagings& layers, Volumes& volumes, std::span<const Change> exact,
@@ -83,6 +59,7 @@ Applier::Applier(env::Env env, Host& host, Journal& journal, std::string folder,
       folder_(std::move(folder)),
       volumes_(std::move(volumes)),
       step_bytes_(std::clamp(journal.ring().capacity() / 16, 2 * kMiB, 4 * kMiB)),
+      batch_bytes_(std::clamp(journal.ring().capacity() / 16, kLeastBatchBytes, kMostBatchBytes)),
       applied_(superblock.checkpoint()),
       scheduled_(applied()),
       retry_(env.loop.timer([this] { host_.wake(); })),
@@ -110,6 +87,7 @@ std::shared_ptr<Staging> Applier::next_to_drain() const {
 }
 
 void Applier::add_layer(bool is_draining) {
+  if (!next_to_drain()) drains_share_at_ = env_.clock.steady() + kRush;  // A short rush has none.
   Layer& layer = layers_.emplace_back();
   layer.manifest.set_id(env_.loop.random() | 1);
   layer.manifest.set_is_draining(is_draining);
@@ -165,7 +143,7 @@ void Applier::run_between_steps(Callback<Image&> work, Callback<> done) {
               std::move(done));
 }
 
-Applier::Observers Applier::observers_before(Lsn end) const {
+Observers Applier::observers_before(Lsn end) const {
   Observers observers;
   for (const Watch& watch : watches_) {
     if (watch.from < end) observers.push_back(watch.observer);
@@ -185,34 +163,42 @@ void Applier::pump() {
   if (is_filling() && apply_limit_ >= scheduled_ && apply_limit_ > filling_from()) {
     return is_loaded ? start_commit() : start_load(true);
   }
-  start_jobs();
+  const bool has_batches = pipeline_.size() != 0;  // Jobs wait for them, so they wait for nothing.
+  if (!has_batches) start_jobs();
+  if (!has_batches && pipeline_.has_rooms() && !keeps_rooms_->is_set()) {
+    worker_.run([rooms = pipeline_.take_rooms()] {}, {});  // Freeing them takes a while.
+  }
   if (!is_loaded) {
     const bool is_needed = load_failed_at_ && journal_.head() > *load_failed_at_;
     if (!load_failed_at_ || is_needed) return start_load(is_needed);
   }
   const Lsn limit = std::min(apply_limit_, journal_.durable());
-  const bool may_apply = !is_filling() && scheduled_ < limit;
-  if (may_apply && should_divert(limit)) return start_apply(limit, true);
-  if (is_loaded && should_spill()) return start_spill();
-  if (volumes_->fullness() >= 1) return;  // A checkpoint is due.
-  if (is_disk_behind()) {
-    past_cache_until_ = env_.clock.steady() + kPastCacheTime;
-    return;
-  }
-
-  const bool has_slack = limit - std::min(limit, scheduled_) <= journal_.ring().capacity() / 8;
-  const bool is_rushed = rush_->is_set() && layers_.size() < kMostLayers;
-  if (next_to_drain() && !is_rushed && (!may_apply || (is_drains_turn_ && has_slack))) {
+  const bool may_apply = !is_filling() && applied() < limit;
+  if (is_disk_behind()) past_cache_until_ = env_.clock.steady() + kPastCacheTime;
+  const bool may_write = volumes_->fullness() < 1 && !(may_divert_ && is_disk_behind());
+  const bool diverts = may_apply && should_divert(limit);
+  if (may_write && is_drain_due(limit)) {
     start_drain();
-  } else if (may_apply) {
-    start_apply(limit, false);
+  } else if (!has_batches && !diverts && is_loaded && should_spill()) {
+    start_spill();
+  } else if (has_batches || diverts || (may_write && may_apply)) {
+    start_apply(diverts || may_write ? limit : scheduled_, diverts);
   }
 }
 
-// Only where records have somewhere else to go. Writeback brings a turn when it has caught up.
+bool Applier::is_drain_due(Lsn limit) const {
+  if (!next_to_drain()) return false;
+  if (env_.clock.steady() >= drains_share_at_ && rule_holds("staging-always-drains")) return true;
+  if (should_spill() || (rush_->is_set() && layers_.size() < kMostLayers)) return false;
+  if (is_filling() || applied() >= limit) return true;
+  return is_drains_turn_ && limit - applied() <= journal_.ring().capacity() / 8;
+}
+
+// Only a store whose records have somewhere else to go waits for that. Writeback brings a turn when
+// it has caught up.
 bool Applier::is_disk_behind() const {
   const std::uint64_t most = std::clamp(journal_.ring().capacity() / 8, kMiB, kMostDirtyBytes);
-  return may_divert_ && volumes_->tally().dirty_bytes >= most;
+  return (may_divert_ || is_pressed()) && volumes_->tally().dirty_bytes >= most;
 }
 
 bool Applier::has_layer_to_divert_to() const {
@@ -233,7 +219,8 @@ bool Applier::zeroes_too_much(Lsn from, Lsn to) const {
 bool Applier::should_divert(Lsn limit) {
   if (!may_divert_ || env_.clock.steady() < diverts_from_) return false;
   if (!has_layer_to_divert_to()) return false;
-  if (limit - scheduled_ > journal_.ring().capacity() / 4 &&
+  if (limit - applied() > journal_.ring().capacity() / 4 &&
+      !pipeline_.saves_slower_than(write_seconds_) &&
       rule_holds("stage-what-the-volumes-cannot-take")) {
     rush_->set(kRush);
   }
@@ -312,48 +299,70 @@ Lsn Applier::wanted_in_memory_from() const {
   return is_copying() && fits ? applied() : Lsn{UINT64_MAX};
 }
 
-void Applier::end_copying() {
-  worker_.run([this] { Bytes().swap(room_for_runs_); }, [this] { host_.wake(); });
-}
-
-void Applier::start_apply(Lsn limit, bool diverts) {
-  const Lsn from = scheduled_;
+// A job at the last one's end waits until all are applied.
+void Applier::fill_pipeline(Lsn limit) {
   const bool was_behind = env_.clock.steady() < past_cache_until_;
   // It must not wait until the journal is pressed: by then the records have left memory.
   const std::uint64_t least_run = was_behind || is_pressed() ? step_bytes_ : 2 * step_bytes_;
-  const std::uint64_t run = long_run_bytes(limit, is_copying() ? kMaxRecordPayload : least_run);
-  if (run >= step_bytes_ / 2) copying_->set(kRush);
-  const std::shared_ptr<Batch> batch = schedule_batch(limit, std::max(run, step_bytes_));
-  diverts = diverts || (has_layer_to_divert_to() && zeroes_too_much(from, scheduled_));
+  while (pipeline_.size() < Pipeline::kDepth && scheduled_ < limit) {
+    const bool is_ahead = pipeline_.size() != 0;
+    if (is_ahead && !jobs_.empty() && jobs_.begin()->first == scheduled_) return;
+    if (is_ahead && limit - scheduled_ < batch_bytes_ / 2) return;  // It would cost a sync.
+    const Lsn from = scheduled_;
+    const std::uint64_t run = long_run_bytes(limit, is_copying() ? kMaxRecordPayload : least_run);
+    if (run >= step_bytes_ / 2) copying_->set(kRush);
+    std::shared_ptr<Batch> batch = schedule_batch(limit, std::max(run, batch_bytes_));
+    pipeline_.push({std::move(batch), run != 0, zeroes_too_much(from, scheduled_)},
+                   observers_before(scheduled_),
+                   {journal_.record_after(from), journal_.record_after(scheduled_)});
+  }
+}
+
+Route Applier::choose_route(const Pipeline::Entry& entry) const {
+  const bool was_behind = env_.clock.steady() < past_cache_until_;
+  return was_behind || entry.has_long_runs ? Route::kPastCache : Route::kByCache;
+}
+
+void Applier::start_apply(Lsn limit, bool diverts) {
+  fill_pipeline(limit);
+  const Pipeline::Entry& entry = pipeline_.front();
+  diverts = diverts || (entry.zeroes_much && has_layer_to_divert_to());
   if (diverts && (!has_staging() || layers_.back().has_drained())) add_layer(true);
-  const auto is_staged = std::make_shared<bool>();
   is_drains_turn_ = true;
-  const Route route = was_behind || run != 0 ? Route::kPastCache : Route::kByCache;
   // Staging that is not needed takes at most half of what the disk can spare.
   const std::uint64_t least_free = 2 * journal_.ring().capacity() + staged_bytes() + step_bytes_;
-  start({.work = [=, this, displaced = DisplacedByBatch(env_.disk, folder_)](
-                     const Stagings& layers, Image& image) mutable -> Status {
-           // A layer that stayed empty may be gone by the time of another try.
-           const bool tries = std::exchange(diverts, false);
-           if (run != 0) room_for_runs_.reserve(kLongestRunBytes + kMiB);
-           TRY(batch->load(journal_.ring(), run != 0 ? std::move(room_for_runs_) : Bytes()));
-           TRY(show(step_->observers, image, *volumes_, batch->records()));
-           TRY(displaced.keep(*batch, *volumes_, layers));
-           *is_staged = tries && env_.disk.free_bytes(folder_).value_or(0) >= least_free &&
-                        layers.back()->stage(batch->changes());
-           if (!*is_staged) TRY(apply_under(layers, *volumes_, batch->changes(), route));
-           if (Bytes room = batch->shrink(); run != 0) room_for_runs_ = std::move(room);
-           return {};
-         },
-         .on_success =
-             [=, this] {
-               batch->advance(applied_);
-               if (!diverts || *is_staged) return;
-               rush_->cancel();
-               diverts_from_ = env_.clock.steady() + kRush;
-             },
-         .space_needed = scheduled_ - applied(),
-         .observers = observers_before(scheduled_)});
+  const auto took = std::make_shared<std::optional<Nanos>>();  // None if it was staged.
+  auto work = [=, this, route = choose_route(entry), displaced = DisplacedByBatch(env_.disk, folder_)](
+                  const Stagings& layers, Image& image) mutable {
+    // A layer that stayed empty may be gone by the time of another try.
+    const bool tries = std::exchange(diverts, false);
+    return pipeline_.step(image, [&](const Batch& batch) -> Status {
+      TRY(displaced.keep(batch, *volumes_, layers));
+      if (tries && env_.disk.free_bytes(folder_).value_or(0) >= least_free &&
+          layers.back()->stage(batch.changes())) {
+        return {};
+      }
+      const Nanos began = env_.clock.steady();
+      TRY(apply_under(layers, *volumes_, batch.changes(), route));
+      *took = env_.clock.steady() - began;
+      return {};
+    });
+  };
+  auto finish = [=, this, batch = entry.batch] {
+    batch->advance(applied_);
+    pipeline_.pop();
+    if (Pipeline::keeps_room_of(*batch)) keeps_rooms_->set(kRush);
+    if (!*took) return;
+    if (batch->bytes() >= batch_bytes_ / 2) note_write_time(**took, batch->bytes());
+    if (!diverts) return;
+    rush_->cancel();
+    diverts_from_ = env_.clock.steady() + kRush;
+  };
+  start({.work = std::move(work), .on_success = finish, .space_needed = entry.batch->bytes()});
+}
+
+void Applier::note_write_time(Nanos took, std::uint64_t bytes) {
+  write_seconds_ = (write_seconds_ + to_seconds(took) / static_cast<double>(bytes)) / 2;
 }
 
 void Applier::start_spill() {
@@ -452,6 +461,7 @@ void Applier::start_drain() {
   };
   auto size_the_next = [this, began = env_.clock.steady()] {
     const Nanos took = env_.clock.steady() - began;
+    drains_share_at_ = began + kDrainsShare * took;
     if (took < kDrainStepTime) drain_bytes_ *= 2;
     if (took > 2 * kDrainStepTime) drain_bytes_ /= 2;
     const std::uint64_t most = std::min(journal_.ring().capacity() / 2, kMostDrainBytes);
@@ -466,9 +476,11 @@ void Applier::start(Step step) {
 }
 
 void Applier::run_step() {
-  std::erase_if(step_->observers, [&](const auto& observer) {
-    return std::ranges::count(watches_, observer, &Watch::observer) == 0;
-  });
+  const auto is_observer = [&](const std::shared_ptr<ApplyObserver>& observer) {
+    return std::ranges::count(watches_, observer, &Watch::observer) != 0;
+  };
+  std::erase_if(step_->observers, std::not_fn(is_observer));
+  pipeline_.keep_only(is_observer);
   is_running_ = true;
   worker_.compute(
       [&step = *step_, layers = stagings(), image = image_] {

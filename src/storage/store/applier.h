@@ -1,10 +1,12 @@
 // Moves durable records into the volumes or into staging, one step at a time on its own worker,
-// and runs the owner's jobs between steps. Loop thread only.
+// and runs the owner's jobs between steps. While it is behind, it schedules batches ahead; see
+// store/pipeline.h. Loop thread only.
 //
 // Staging lies in layers over the volumes. The newest may be *filling*, with records beyond the
 // apply limit, and the image then stands still at its beginning. The others are part of the image,
 // and drain oldest first, in turns with later records. A store that may spill also stages what it
 // may apply, while that comes faster than its volumes take it: staging is written in sequence.
+// Even then, draining has a share of the time.
 // Any store stages a large trim.
 #pragma once
 
@@ -12,8 +14,8 @@
 #include <optional>
 
 #include "env/hurried_worker.h"
-#include "store/batch.h"
 #include "store/journal.h"
+#include "store/pipeline.h"
 #include "store/staging.h"
 
 namespace tidemark::store {
@@ -91,7 +93,6 @@ class Applier {
   void truncate(Lsn lsn);
 
  private:
-  using Observers = std::vector<std::shared_ptr<ApplyObserver>>;
   struct Watch {
     std::shared_ptr<ApplyObserver> observer;
     Lsn from;
@@ -134,16 +135,19 @@ class Applier {
   bool has_layer_to_divert_to() const;
   bool zeroes_too_much(Lsn from, Lsn to) const;
   bool should_divert(Lsn limit);
+  bool is_drain_due(Lsn limit) const;
   bool is_disk_behind() const;
   // Of the journal: the next records, if most of them and at least `least` write runs. Else zero.
   std::uint64_t long_run_bytes(Lsn limit, std::uint64_t least) const;
   std::shared_ptr<Batch> schedule_batch(Lsn limit, std::uint64_t bytes);
+  void fill_pipeline(Lsn limit);
+  Route choose_route(const Pipeline::Entry& entry) const;
 
-  void end_copying();
   void start_jobs();
   void start_load(bool is_needed);
   void start_commit();
   void start_apply(Lsn limit, bool diverts);
+  void note_write_time(Nanos took, std::uint64_t bytes);
   void start_spill();
   void start_drain();
   void start(Step step);
@@ -156,6 +160,7 @@ class Applier {
   std::string folder_;
   std::shared_ptr<Volumes> volumes_;
   const std::uint64_t step_bytes_;  // A small journal must get its room back in small parts.
+  const std::uint64_t batch_bytes_;
 
   pb::Point applied_;
   Lsn scheduled_;
@@ -173,20 +178,23 @@ class Applier {
   std::atomic<std::uint64_t> shown_bytes_ = 0;  // Of the filling layer.
   std::uint64_t drain_bytes_ = step_bytes_;     // In one step.
   bool is_drains_turn_ = false;
+  Nanos drains_share_at_ = Nanos::min();  // It then has a turn, however many records wait.
+  double write_seconds_ = 0;              // For each byte that has lately gone to the volumes.
   std::optional<Lsn> load_failed_at_;  // The journal's head then.
   bool is_index_damaged_ = false;      // Rather than unreadable, which may pass.
 
   std::vector<Watch> watches_;
   std::multimap<Lsn, Job> jobs_;
+  Pipeline pipeline_{env_.clock, journal_.ring(), *volumes_};
   std::unique_ptr<Step> step_;
   bool is_running_ = false;
   std::uint64_t space_wanted_ = 0;
   std::unique_ptr<env::Timer> retry_;
-  std::unique_ptr<env::Timer> rush_;   // While it is set, the volumes are left alone.
+  std::unique_ptr<env::Timer> rush_;   // While it is set, records are staged.
   Nanos diverts_from_ = Nanos::min();  // The disk lately had no room for that.
   Nanos past_cache_until_ = Nanos::min();
-  std::unique_ptr<env::Timer> copying_ = env_.loop.timer([this] { end_copying(); });
-  Bytes room_for_runs_;  // The worker's. Fresh memory would cost more than all else in such a step.
+  std::unique_ptr<env::Timer> copying_ = env_.loop.timer([this] { host_.wake(); });
+  std::unique_ptr<env::Timer> keeps_rooms_ = env_.loop.timer([this] { host_.wake(); });
   env::HurriedWorker worker_;
 };
 

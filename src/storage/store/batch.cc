@@ -6,7 +6,7 @@
 namespace tidemark::store {
 
 Status Batch::load(const Ring& ring, Bytes room) {
-  if (!records_.empty()) return {};
+  if (is_loaded()) return {};
   bytes_.swap(room);
   bytes_.clear();
   resize_unfilled(bytes_, to_.lsn - from_.lsn);

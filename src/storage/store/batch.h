@@ -20,6 +20,8 @@ class Batch {
 
   // Does nothing once it has succeeded. It uses the memory of `room`.
   Status load(const Ring& ring, Bytes room = {});
+  bool is_loaded() const { return !records_.empty(); }
+  std::uint64_t bytes() const { return to_.lsn - from_.lsn; }  // Of the journal.
 
   std::span<const Record> records() const { return records_; }
   ByteView payload_of(const Record& record) const;  // Empty for zeroes.

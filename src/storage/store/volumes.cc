@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/rules.h"
-#include "store/displaced.h"
 #include "store/tree_digests.h"
 
 namespace tidemark::store {
@@ -166,50 +165,6 @@ Status Volumes::write_pieces() {
   if (!has_pieces_) return {};
   for (const auto& [id, volume] : table()) TRY(as_passing(volume->write_pieces()));
   has_pieces_ = false;
-  return {};
-}
-
-Status Volumes::apply(std::span<const Change> changes, Route route) {
-  std::vector<Change> held;
-  held.reserve(changes.size());
-  for (const Change& change : changes) {
-    const Extent part = held_part(change.extent);
-    if (part.length != 0) held.push_back(change.slice(part.offset, part.end()));
-  }
-  return write(held, true, route);
-}
-
-Status Volumes::write(std::span<const Change> changes, bool are_replayed, Route route) {
-  TRY(write_pieces());
-  std::deque<WritePlan> plans;
-  while (!changes.empty()) {
-    const auto others = std::ranges::find_if(changes, [&](const Change& change) {
-      return change.extent.volume != changes.front().extent.volume;
-    });
-    auto holder = holder_of(std::prev(others)->extent);
-    TRY(holder);
-    plans.emplace_back(std::move(*holder), std::span(changes.begin(), others));
-    changes = {others, changes.end()};
-  }
-
-  const int failed_tries = failed_plans_++;
-  Bytes intents;
-  for (WritePlan& plan : plans) {
-    const auto unreadable = unreadable_after(failed_tries, plan.volume());
-    TRY(unreadable);
-    TRY(as_passing(plan.complete(*unreadable)));
-    TRY(as_passing(keep_displaced(disk_, folder_, plan, are_replayed, *unreadable)));
-    for (const BlockWrite& write : plan.writes()) {
-      plan.volume().encode_intents(write, are_replayed, intents);
-    }
-  }
-  failed_plans_ = 0;
-  if (intents.empty()) return {};
-  if (rule_holds("log-intents-before-writing")) TRY(intents_.append(intents));
-  intent_bytes_ += std::max<std::uint64_t>(intents.size(), kBlockBytes);
-
-  for (const WritePlan& plan : plans) TRY(plan.volume().carry_out(plan.writes(), route));
-  measure_fullness();
   return {};
 }
 

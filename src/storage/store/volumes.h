@@ -81,6 +81,7 @@ class Volumes final : public Image {
   // `changes` are sorted and disjoint. Each call costs a sync. After ENOSPC or EAGAIN, call again.
   // A crash may leave any of their bytes old, so they must be applied again after it.
   Status apply(std::span<const Change> changes, Route route);
+  void expect(std::span<const Change> changes) const;  // Starts the reads that it will need.
 
   // --- Checkpoints
   // On the applier's worker, before a snapshot: what a crash left of its intents must be written.

@@ -34,6 +34,7 @@ Status lay_over(Bytes& content, std::uint64_t offset, std::span<const Change> pa
 
 WritePlan::WritePlan(std::shared_ptr<Volume> volume, std::span<const Change> changes)
     : volume_(std::move(volume)), size_(volume_->size()) {
+  start_reads(*volume_, changes);
   while (!changes.empty()) {
     std::size_t count = 1;
     Change run = changes.front();
@@ -51,17 +52,26 @@ WritePlan::WritePlan(std::shared_ptr<Volume> volume, std::span<const Change> cha
     add(run);
     changes = changes.subspan(count);
   }
-  std::vector<SumRun> blocks;
-  blocks.reserve(parts_.size());
-  for (const auto& [block, parts] : parts_) blocks.push_back({block, block + 1});
-  volume_->prefetch(blocks);
-  // complete() needs these, and so does the next checkpoint.
-  blocks.clear();
-  for (const BlockWrite& write : writes_) {
-    const std::uint64_t first = write.range.offset / kBlockBytes;
-    blocks.push_back({first, first + 1});
+}
+
+// The blocks that they cover in part, and the checksums at either end of each.
+void WritePlan::start_reads(Volume& volume, std::span<const Change> changes) {
+  std::vector<SumRun> parts;
+  std::vector<SumRun> edges;
+  const auto add = [](std::vector<SumRun>& runs, std::uint64_t block) {
+    if (runs.empty() || runs.back().first != block) runs.push_back({block, block + 1});
+  };
+  for (auto change = changes.begin(); change != changes.end();) {
+    const std::uint64_t begin = change->extent.offset;
+    std::uint64_t end = begin;
+    for (; change != changes.end() && change->extent.offset == end; ++change) {
+      end = change->extent.end();
+    }
+    add(begin % kBlockBytes != 0 ? parts : edges, begin / kBlockBytes);
+    add(end % kBlockBytes != 0 ? parts : edges, (end - 1) / kBlockBytes);
   }
-  volume_->sums().prefetch(blocks);
+  volume.prefetch(parts);
+  volume.sums().prefetch(edges);
 }
 
 void WritePlan::add(const Change& change) {

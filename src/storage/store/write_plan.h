@@ -19,6 +19,8 @@ class WritePlan {
   // complete() needs.
   WritePlan(std::shared_ptr<Volume> volume, std::span<const Change> changes);
 
+  static void start_reads(Volume& volume, std::span<const Change> changes);
+
   Status complete(Volume::Unreadable unreadable);
   Volume& volume() const { return *volume_; }
   const std::vector<BlockWrite>& writes() const { return writes_; }

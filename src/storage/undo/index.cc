@@ -12,6 +12,9 @@ namespace tidemark::undo {
 namespace {
 
 constexpr std::size_t kEntriesInPage = 73;
+constexpr std::uint64_t kPagesInBuildStep = 16;  // They cost about as much as four lookups.
+constexpr std::uint64_t kReadsBeforeAFilter = 8;
+constexpr std::uint64_t kReadsAfterAFailure = 4096;
 
 struct StoredPage {
   std::array<IndexEntry, kEntriesInPage> entries{};  // Those that are unused have no length.
@@ -96,8 +99,9 @@ Result<history::proto::IndexHeader> Index::read_header(env::Disk& disk, const st
   return header;
 }
 
-Status Index::read(std::uint64_t number, Page& page) const {
+Status Index::read(std::uint64_t number, Page& page) {
   if (page.number == number && !page.entries.empty()) return {};
+  ++page_reads_;
   PageBytes bytes;
   TRY(file_->read(number * kFilePageBytes, bytes));
   const auto stored = std::bit_cast<StoredPage>(bytes);
@@ -123,7 +127,32 @@ Result<std::span<const IndexEntry>> Index::find(store::VolumeOffset place) {
   return rest;
 }
 
+// Pages above the leaves only repeat earlier entries. Damage is left for a lookup to find.
+void Index::build_some_filter() {
+  next_build_at_ = page_reads_ + kReadsAfterAFailure;
+  if (!filter_) filter_ = IndexFilter::create((root_ + 1) * kEntriesInPage);
+  if (!filter_) return;
+  std::vector<StoredPage> pages(std::min(kPagesInBuildStep, root_ + 1 - filtered_pages_));
+  if (!file_->read(filtered_pages_ * kFilePageBytes,
+                   {reinterpret_cast<char*>(pages.data()), pages.size() * kFilePageBytes})) {
+    return;
+  }
+  for (const StoredPage& page : pages) {
+    if (page.hash != page.hash_as(filtered_pages_)) return;
+    for (const IndexEntry& entry : page.entries) {
+      if (entry.length != 0) filter_->add(entry.extent());
+    }
+    ++filtered_pages_;
+  }
+  next_build_at_ = page_reads_ + 1;
+}
+
 Result<std::vector<Patchwork::Part>> Index::list(const Extent& extent, std::size_t most) {
+  if (filtered_pages_ <= root_ && extent.length <= IndexFilter::kLongestAsked &&
+      page_reads_ >= std::max(next_build_at_, kReadsBeforeAFilter)) {
+    build_some_filter();
+  }
+  if (filtered_pages_ > root_ && !filter_->may_touch(extent)) return {};
   std::vector<Patchwork::Part> parts;
   for (std::uint64_t from = extent.offset; from < extent.end();) {
     const auto entries = find({extent.volume, from});

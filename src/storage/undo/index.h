@@ -1,8 +1,10 @@
 // A file that says where disjoint ranges of volumes lie in layers: a B-tree that is written once,
-// in order. Either end keeps one page for each level in memory. Every call blocks.
+// in order. Either end keeps one page for each level in memory. A reader that is asked about
+// scattered blocks also builds a filter, a few pages at each lookup. Every call blocks.
 #pragma once
 
 #include "undo/history.pb.h"
+#include "undo/index_filter.h"
 #include "undo/patchwork.h"
 
 namespace tidemark::undo {
@@ -57,11 +59,16 @@ class Index {
 
   // What one leaf has from the first entry that ends after `place`.
   Result<std::span<const IndexEntry>> find(store::VolumeOffset place);
-  Status read(std::uint64_t number, Page& page) const;
+  Status read(std::uint64_t number, Page& page);
+  void build_some_filter();
 
   std::shared_ptr<env::File> file_;
   std::uint64_t root_;
   std::vector<Page> path_;  // The root first.
+  std::uint64_t page_reads_ = 0;
+  std::uint64_t next_build_at_ = 0;  // In those.
+  std::unique_ptr<IndexFilter> filter_;
+  std::uint64_t filtered_pages_ = 0;  // It counts only once it has all.
 };
 
 }  // namespace tidemark::undo

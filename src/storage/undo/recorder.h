@@ -7,11 +7,12 @@
 // Calls block, and are made on the applier's worker, except where a declaration says otherwise.
 #pragma once
 
+#include "store/early_observer.h"
 #include "undo/undo_log.h"
 
 namespace tidemark::undo {
 
-class Recorder final : public store::ApplyObserver {
+class Recorder final : public store::EarlyObserver {
  public:
   // `newest` is the last layer of a log that was recovered.
   Recorder(std::shared_ptr<UndoLog> log, std::uint64_t store_id, std::uint64_t layer_bytes,
@@ -19,6 +20,7 @@ class Recorder final : public store::ApplyObserver {
 
   Rounding rounding() const override { return Rounding::kBlocks; }
   Status before_apply(store::Image& image, std::span<const store::Record> records) override;
+  std::vector<Extent> will_read(std::span<const store::Record> records) override;
   Status before_checkpoint(Lsn lsn) override;
   // The image has reached `lsn`. Gives each hold up to there a layer, and stops keeping, durably,
   // what no hold needs.

@@ -183,6 +183,10 @@ Result<std::vector<Patchwork::Part>> SpanReader::cover(Extent extent, std::size_
     TRY(parts);
     for (const auto& [part, patch] : *parts) found.lay_under(part, *patch);
     if (parts->size() == most) extent.length = parts->back().extent.end() - extent.offset;
+    if (parts->empty() || extent.length > IndexFilter::kLongestAsked) continue;
+    std::vector<Patchwork::Part> so_far = found.cover(extent);
+    const auto has_patch = [](const Patchwork::Part& part) { return part.patch.has_value(); };
+    if (std::ranges::all_of(so_far, has_patch)) return so_far;
   }
   return found.cover(extent);
 }

@@ -1,0 +1,105 @@
+// The part of Volumes that writes changes: plans for each volume, then one frame of intents for all,
+// then the writes.
+#include <algorithm>
+
+#include "base/rules.h"
+#include "env/side_by_side.h"
+#include "store/displaced.h"
+#include "store/volumes.h"
+
+namespace tidemark::store {
+namespace {
+
+constexpr std::size_t kMostVolumesAtOnce = 8;  // Each has several writes at the device.
+constexpr std::size_t kLeastChangesForAThread = 16;
+
+// What a step does to one volume.
+struct Share {
+  std::shared_ptr<Volume> volume;
+  std::span<const Change> changes;
+  std::optional<WritePlan> plan;
+  Bytes intents;
+};
+
+std::span<const Change> take_one_volumes(std::span<const Change>& changes) {
+  const auto others = std::ranges::upper_bound(changes, changes.front().extent.volume, {},
+                                               [](const Change& one) { return one.extent.volume; });
+  const std::span<const Change> taken(changes.begin(), others);
+  changes = {others, changes.end()};
+  return taken;
+}
+
+// Without what lies beyond the volumes, as in Volumes::held_part().
+std::vector<Change> held_by(const Volumes& volumes, std::span<const Change> changes) {
+  std::vector<Change> held;
+  held.reserve(changes.size());
+  while (!changes.empty()) {
+    const std::uint64_t size = volumes.size(changes.front().extent.volume).value_or(0);
+    for (const Change& change : take_one_volumes(changes)) {
+      const std::uint64_t end = std::min(change.extent.end(), size);
+      if (change.extent.offset < end) held.push_back(change.slice(change.extent.offset, end));
+    }
+  }
+  return held;
+}
+
+}  // namespace
+
+void Volumes::expect(std::span<const Change> changes) const {
+  const std::vector<Change> held = held_by(*this, changes);
+  for (std::span<const Change> rest = held; !rest.empty();) {
+    const auto own = take_one_volumes(rest);
+    if (const auto holder = holder_of(own.back().extent)) WritePlan::start_reads(**holder, own);
+  }
+}
+
+Status Volumes::apply(std::span<const Change> changes, Route route) {
+  return write(held_by(*this, changes), true, route);
+}
+
+Status Volumes::write(std::span<const Change> changes, bool are_replayed, Route route) {
+  TRY(write_pieces());
+  // The cache takes writes faster than another thread would wake.
+  const std::size_t width =
+      route == Route::kByCache
+          ? 1
+          : std::min(changes.size() / kLeastChangesForAThread + 1, kMostVolumesAtOnce);
+  std::deque<Share> shares;
+  while (!changes.empty()) {
+    const auto own = take_one_volumes(changes);
+    auto holder = holder_of(own.back().extent);
+    TRY(holder);
+    shares.emplace_back(std::move(*holder), own);
+  }
+  if (width == 1) {  // So that the reads of all volumes overlap.
+    for (Share& share : shares) share.plan.emplace(share.volume, share.changes);
+  }
+
+  const int failed_tries = failed_plans_++;
+  TRY(env::try_side_by_side(shares.size(), width, [&](std::size_t index) -> Status {
+    auto& [volume, own, plan, intents] = shares[index];
+    if (!plan) plan.emplace(volume, own);
+    const auto unreadable = unreadable_after(failed_tries, *volume);
+    TRY(unreadable);
+    TRY(as_passing(plan->complete(*unreadable)));
+    TRY(as_passing(keep_displaced(disk_, folder_, *plan, are_replayed, *unreadable)));
+    for (const BlockWrite& write : plan->writes()) {
+      volume->encode_intents(write, are_replayed, intents);
+    }
+    return {};
+  }));
+  failed_plans_ = 0;
+  Bytes intents;
+  for (const Share& share : shares) intents += share.intents;
+  if (intents.empty()) return {};
+  if (rule_holds("log-intents-before-writing")) TRY(intents_.append(intents));
+  intent_bytes_ += std::max<std::uint64_t>(intents.size(), kBlockBytes);
+
+  TRY(env::try_side_by_side(shares.size(), width, [&](std::size_t index) {
+    return shares[index].volume->carry_out(shares[index].plan->writes(), route);
+  }));
+  measure_fullness();
+  return {};
+}
+
+}  // namespace tidemark::store
