@@ -332,8 +332,9 @@ void Applier::start_apply(Lsn limit, bool diverts) {
   // Staging that is not needed takes at most half of what the disk can spare.
   const std::uint64_t least_free = 2 * journal_.ring().capacity() + staged_bytes() + step_bytes_;
   const auto took = std::make_shared<std::optional<Nanos>>();  // None if it was staged.
-  auto work = [=, this, route = choose_route(entry), displaced = DisplacedByBatch(env_.disk, folder_)](
-                  const Stagings& layers, Image& image) mutable {
+  auto work = [=, this, route = choose_route(entry),
+               displaced = DisplacedByBatch(env_.disk, folder_)](const Stagings& layers,
+                                                                 Image& image) mutable {
     // A layer that stayed empty may be gone by the time of another try.
     const bool tries = std::exchange(diverts, false);
     return pipeline_.step(image, [&](const Batch& batch) -> Status {

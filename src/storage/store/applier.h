@@ -180,8 +180,8 @@ class Applier {
   bool is_drains_turn_ = false;
   Nanos drains_share_at_ = Nanos::min();  // It then has a turn, however many records wait.
   double write_seconds_ = 0;              // For each byte that has lately gone to the volumes.
-  std::optional<Lsn> load_failed_at_;  // The journal's head then.
-  bool is_index_damaged_ = false;      // Rather than unreadable, which may pass.
+  std::optional<Lsn> load_failed_at_;     // The journal's head then.
+  bool is_index_damaged_ = false;         // Rather than unreadable, which may pass.
 
   std::vector<Watch> watches_;
   std::multimap<Lsn, Job> jobs_;

@@ -1,5 +1,5 @@
-// The part of Volumes that writes changes: plans for each volume, then one frame of intents for all,
-// then the writes.
+// The part of Volumes that writes changes: plans for each volume, then one frame of intents for
+// all, then the writes.
 #include <algorithm>
 
 #include "base/rules.h"

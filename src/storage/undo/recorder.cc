@@ -70,7 +70,8 @@ Status Recorder::before_apply(store::Image& image, std::span<const store::Record
 std::vector<Extent> Recorder::will_read(std::span<const store::Record> records) {
   if (!layer_) return {};
   backlog::Place place;
-  std::vector<Extent> gaps = find_unsaved(changed_by(records), place).value_or(std::vector<Extent>());
+  std::vector<Extent> gaps =
+      find_unsaved(changed_by(records), place).value_or(std::vector<Extent>());
   std::erase_if(gaps, [&](const Extent& gap) { return span_->shares().at(gap.volume).only_lists; });
   return gaps;
 }

@@ -1,12 +1,15 @@
 #include <sched.h>
 
 #include <csignal>
+#include <latch>
 #include <numeric>
 #include <semaphore>
+#include <set>
 #include <thread>
 
 #include "env/loan.h"
 #include "env/loose_workers.h"
+#include "env/side_by_side.h"
 #include "os/runtime.h"
 #include "os/tests/fixture.h"
 
@@ -93,6 +96,36 @@ TEST_F(Worker, RunsInOrderOffTheLoopAndReportsInOrderOnIt) {
   std::iota(expected.begin(), expected.end(), 0);
   EXPECT_EQ(worked, expected);
   EXPECT_EQ(reported, expected);
+}
+
+TEST_F(Worker, WorkersThatTakeTurnsShareTheirThreads) {
+  std::vector<std::unique_ptr<env::Worker>> workers;
+  std::set<pid_t> threads;
+  for (int shard = 0; shard < 100; ++shard) {
+    bool is_done = false;
+    workers.push_back(reactor_->worker("shared", Priority::kBackground));
+    workers.back()->run([&] { threads.insert(gettid()); }, [&] { is_done = true; });
+    ASSERT_TRUE(run_until([&] { return is_done; }));
+  }
+  EXPECT_LT(threads.size(), 50);
+}
+
+TEST_F(Worker, AJobDoesEachOfItsTasksOnceAndSomeAtTheSameTime) {
+  const auto worker = reactor_->worker("team", Priority::kLeisurely);
+  std::array<std::array<int, 50>, 4> counts{};
+  std::latch all_began(counts.size());
+  bool is_done = false;
+  const auto task = [&](std::size_t outer) {
+    all_began.arrive_and_wait();
+    for (int round = 0; round < 100; ++round) {
+      env::side_by_side(counts[outer].size(), 3,
+                        [&](std::size_t inner) { ++counts[outer][inner]; });
+    }
+  };
+  worker->run([&] { env::side_by_side(counts.size(), counts.size(), task); },
+              [&] { is_done = true; });
+  ASSERT_TRUE(run_until([&] { return is_done; }));
+  for (const auto& some : counts) EXPECT_EQ(std::ranges::count(some, 100), some.size());
 }
 
 TEST_F(Worker, DestructionWaitsForTheRunningJobAndDropsEveryDone) {

@@ -72,7 +72,10 @@ TEST_F(Applying, JobsRunInOrderAtExactlyTheirLsn) {
 }
 
 TEST_F(Applying, EndlessJobsDoNotStarveIt) {
-  std::function<void()> again = [&] { store->run_at(store->scheduled(), [](Image&) {}, again); };
+  std::function<void()> again = [&] {
+    store->run_at(
+        store->scheduled(), [](Image&) {}, again);
+  };
   again();
   again();
   write(kLog, 0, "x");
@@ -118,6 +121,38 @@ TEST_F(Applying, ObserverSeesStagedExtentsWhenTheyJoinTheImage) {
   EXPECT_TRUE(sync_mark->overwritten.empty());
   drain();
   EXPECT_TRUE(sync_mark->overwritten == std::vector{old});
+}
+
+TEST_F(Applying, ObserverSeesEachRecordsOldContentThoughBatchesAreScheduledAhead) {
+  const auto onlooker = std::make_shared<Onlooker>();
+  store->add_observer(onlooker, {});
+  std::vector<Bytes> versions{Bytes(60 * kKiB, '\0')};
+  for (int round = 1; round < 12; ++round) {
+    write(kLog, 0, versions.emplace_back(pattern(round, 60 * kKiB)));
+  }
+  store->set_apply_limit(sync());
+  ASSERT_TRUE(wait_until([&] { return store->scheduled() - store->applied() > 150 * kKiB; }));
+  drain();
+  versions.pop_back();
+  EXPECT_TRUE(onlooker->overwritten == versions);
+}
+
+TEST_F(Applying, StagingDrainsThoughRecordsNeverStopRushingIn) {
+  machine.timing().disk = 2ms;
+  const Bytes data = pattern(1, 100 * kKiB);
+  bool has_staged = false;
+  for (const Nanos end = world.now() + 5s; world.now() < end;) {
+    while (store->has_room(data.size(), 1)) store->append_write(kLog, 0, data);
+    store->set_apply_limit(store->durable());
+    store->set_spill_limit(store->durable());
+    if (!has_staged && store->staged_bytes() != 0 && store->has_room(1, 1)) {
+      store->append_write(kData, 0, "x");
+      has_staged = true;
+    }
+    world.run_for(200us);
+  }
+  ASSERT_TRUE(has_staged);
+  EXPECT_EQ(read_file("/shard/volumes/data", 0, 1), "x");
 }
 
 TEST_F(Applying, FullDiskPausesItUntilSpaceIsFreed) {
