@@ -191,7 +191,8 @@ bool Applier::is_drain_due(Lsn limit) const {
   if (env_.clock.steady() >= drains_share_at_ && rule_holds("staging-always-drains")) return true;
   if (should_spill() || (rush_->is_set() && layers_.size() < kMostLayers)) return false;
   if (is_filling() || applied() >= limit) return true;
-  return is_drains_turn_ && limit - applied() <= journal_.ring().capacity() / 8;
+  return is_drains_turn_ && pipeline_.size() == 0 &&
+ limit - applied() <= journal_.ring().capacity() / 8;
 }
 
 // Only a store whose records have somewhere else to go waits for that. Writeback brings a turn when
@@ -304,6 +305,9 @@ void Applier::fill_pipeline(Lsn limit) {
   const bool was_behind = env_.clock.steady() < past_cache_until_;
   // It must not wait until the journal is pressed: by then the records have left memory.
   const std::uint64_t least_run = was_behind || is_pressed() ? step_bytes_ : 2 * step_bytes_;
+  const std::uint64_t third = (limit - std::min(limit, applied())) / Pipeline::kDepth + 1;
+  const std::uint64_t first = pipeline_.size() == 0 ? 0 : pipeline_.front().batch->bytes();
+  const std::uint64_t bytes = std::max(batch_bytes_, std::min(std::max(third, first), step_bytes_));
   while (pipeline_.size() < Pipeline::kDepth && scheduled_ < limit) {
     const bool is_ahead = pipeline_.size() != 0;
     if (is_ahead && !jobs_.empty() && jobs_.begin()->first == scheduled_) return;
@@ -311,7 +315,7 @@ void Applier::fill_pipeline(Lsn limit) {
     const Lsn from = scheduled_;
     const std::uint64_t run = long_run_bytes(limit, is_copying() ? kMaxRecordPayload : least_run);
     if (run >= step_bytes_ / 2) copying_->set(kRush);
-    std::shared_ptr<Batch> batch = schedule_batch(limit, std::max(run, batch_bytes_));
+    std::shared_ptr<Batch> batch = schedule_batch(limit, std::max(run, bytes));
     pipeline_.push({std::move(batch), run != 0, zeroes_too_much(from, scheduled_)},
                    observers_before(scheduled_),
                    {journal_.record_after(from), journal_.record_after(scheduled_)});

@@ -126,12 +126,12 @@ TEST_F(Applying, ObserverSeesStagedExtentsWhenTheyJoinTheImage) {
 TEST_F(Applying, ObserverSeesEachRecordsOldContentThoughBatchesAreScheduledAhead) {
   const auto onlooker = std::make_shared<Onlooker>();
   store->add_observer(onlooker, {});
-  std::vector<Bytes> versions{Bytes(60 * kKiB, '\0')};
-  for (int round = 1; round < 12; ++round) {
-    write(kLog, 0, versions.emplace_back(pattern(round, 60 * kKiB)));
+  std::vector<Bytes> versions{Bytes(200 * kKiB, '\0')};
+  for (int round = 1; round < 5; ++round) {
+    write(kLog, 0, versions.emplace_back(pattern(round, 200 * kKiB)));
   }
   store->set_apply_limit(sync());
-  ASSERT_TRUE(wait_until([&] { return store->scheduled() - store->applied() > 150 * kKiB; }));
+  ASSERT_TRUE(wait_until([&] { return store->scheduled() - store->applied() > 600 * kKiB; }));
   drain();
   versions.pop_back();
   EXPECT_TRUE(onlooker->overwritten == versions);

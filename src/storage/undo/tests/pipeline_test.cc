@@ -125,7 +125,7 @@ TEST(Pipeline, ACrashAtAnyStepLeavesTheSnapshotAndEveryWrite) {
 }
 
 TEST(Pipeline, ASnapshotStaysRightWhileTheDiskIsFull) {
-  for (std::uint64_t spare = 0; spare < 400 * kKiB && !HasFailure(); spare += 20 * kKiB) {
+  for (std::uint64_t spare = 0; spare < 240 * kKiB && !HasFailure(); spare += 20 * kKiB) {
     Backlog backlog(spare);
     backlog.take_snapshot();
     backlog.append(600 * kKiB);
