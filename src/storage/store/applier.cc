@@ -59,7 +59,6 @@ Applier::Applier(env::Env env, Host& host, Journal& journal, std::string folder,
       folder_(std::move(folder)),
       volumes_(std::move(volumes)),
       step_bytes_(std::clamp(journal.ring().capacity() / 16, 2 * kMiB, 4 * kMiB)),
-      batch_bytes_(std::clamp(journal.ring().capacity() / 16, kLeastBatchBytes, kMostBatchBytes)),
       applied_(superblock.checkpoint()),
       scheduled_(applied()),
       retry_(env.loop.timer([this] { host_.wake(); })),
@@ -192,7 +191,7 @@ bool Applier::is_drain_due(Lsn limit) const {
   if (should_spill() || (rush_->is_set() && layers_.size() < kMostLayers)) return false;
   if (is_filling() || applied() >= limit) return true;
   return is_drains_turn_ && pipeline_.size() == 0 &&
- limit - applied() <= journal_.ring().capacity() / 8;
+         limit - applied() <= journal_.ring().capacity() / 8;
 }
 
 // Only a store whose records have somewhere else to go waits for that. Writeback brings a turn when
@@ -300,18 +299,25 @@ Lsn Applier::wanted_in_memory_from() const {
   return is_copying() && fits ? applied() : Lsn{UINT64_MAX};
 }
 
+// Saving old content overlaps writing only if a backlog is several batches, even in a tiny journal.
+std::uint64_t Applier::batch_bytes(std::uint64_t backlog) const {
+  const std::uint64_t usual =
+      std::clamp(journal_.ring().capacity() / 16, kLeastBatchBytes, kMostBatchBytes);
+  const auto is_early = [](const Watch& watch) { return Pipeline::is_early(*watch.observer); };
+  if (std::ranges::none_of(watches_, is_early)) return std::max(usual, step_bytes_);
+  return std::max(usual, std::min(backlog / Pipeline::kDepth, step_bytes_));
+}
+
 // A job at the last one's end waits until all are applied.
 void Applier::fill_pipeline(Lsn limit) {
   const bool was_behind = env_.clock.steady() < past_cache_until_;
   // It must not wait until the journal is pressed: by then the records have left memory.
   const std::uint64_t least_run = was_behind || is_pressed() ? step_bytes_ : 2 * step_bytes_;
-  const std::uint64_t third = (limit - std::min(limit, applied())) / Pipeline::kDepth + 1;
-  const std::uint64_t first = pipeline_.size() == 0 ? 0 : pipeline_.front().batch->bytes();
-  const std::uint64_t bytes = std::max(batch_bytes_, std::min(std::max(third, first), step_bytes_));
+  const std::uint64_t bytes = batch_bytes(limit - std::min(limit, applied()));
   while (pipeline_.size() < Pipeline::kDepth && scheduled_ < limit) {
     const bool is_ahead = pipeline_.size() != 0;
     if (is_ahead && !jobs_.empty() && jobs_.begin()->first == scheduled_) return;
-    if (is_ahead && limit - scheduled_ < batch_bytes_ / 2) return;  // It would cost a sync.
+    if (is_ahead && limit - scheduled_ < bytes / 2) return;  // It would cost a sync.
     const Lsn from = scheduled_;
     const std::uint64_t run = long_run_bytes(limit, is_copying() ? kMaxRecordPayload : least_run);
     if (run >= step_bytes_ / 2) copying_->set(kRush);
@@ -358,7 +364,7 @@ void Applier::start_apply(Lsn limit, bool diverts) {
     pipeline_.pop();
     if (Pipeline::keeps_room_of(*batch)) keeps_rooms_->set(kRush);
     if (!*took) return;
-    if (batch->bytes() >= batch_bytes_ / 2) note_write_time(**took, batch->bytes());
+    if (batch->bytes() >= step_bytes_ / 2) note_write_time(**took, batch->bytes());
     if (!diverts) return;
     rush_->cancel();
     diverts_from_ = env_.clock.steady() + kRush;

@@ -140,6 +140,7 @@ class Applier {
   // Of the journal: the next records, if most of them and at least `least` write runs. Else zero.
   std::uint64_t long_run_bytes(Lsn limit, std::uint64_t least) const;
   std::shared_ptr<Batch> schedule_batch(Lsn limit, std::uint64_t bytes);
+  std::uint64_t batch_bytes(std::uint64_t backlog) const;
   void fill_pipeline(Lsn limit);
   Route choose_route(const Pipeline::Entry& entry) const;
 
@@ -160,7 +161,6 @@ class Applier {
   std::string folder_;
   std::shared_ptr<Volumes> volumes_;
   const std::uint64_t step_bytes_;  // A small journal must get its room back in small parts.
-  const std::uint64_t batch_bytes_;
 
   pb::Point applied_;
   Lsn scheduled_;

@@ -40,11 +40,14 @@ Status show(Observers& observers, Image& image, const Volumes& volumes,
   return {};
 }
 
+bool Pipeline::is_early(const ApplyObserver& observer) {
+  return dynamic_cast<const EarlyObserver*>(&observer) != nullptr ||
+         !rule_holds("show-late-observers-the-image");
+}
+
 void Pipeline::push(Entry entry, const Observers& observers, Records records) {
   for (const auto& observer : observers) {
-    const bool is_early = dynamic_cast<EarlyObserver*>(observer.get()) != nullptr ||
-                          !rule_holds("show-late-observers-the-image");
-    (is_early ? entry.early : entry.late).push_back(observer);
+    (is_early(*observer) ? entry.early : entry.late).push_back(observer);
   }
   if (!entry.early.empty()) entry.records.assign(records.begin(), records.end());
   entries_.push_back(std::move(entry));

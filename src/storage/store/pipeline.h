@@ -47,6 +47,8 @@ class Pipeline {
   Pipeline(const env::Clock& clock, const Ring& ring, Volumes& volumes)
       : clock_(clock), ring_(ring), volumes_(volumes) {}
 
+  static bool is_early(const ApplyObserver& observer);
+
   std::size_t size() const { return entries_.size(); }
   const Entry& front() const { return entries_.front(); }
   using Records = std::ranges::subrange<std::deque<Record>::const_iterator>;

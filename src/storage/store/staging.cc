@@ -13,6 +13,7 @@ namespace {
 constexpr const char* kDataFile = "data";
 constexpr std::size_t kMaxHoles = 65536;
 constexpr std::size_t kMaxDrainedExtents = 4096;
+constexpr std::uint64_t kLeastSyncedBytes = 3 * kMiB;
 constexpr std::uint64_t kZeroesForAByte = 4;  // In what they cost a step.
 
 std::string folder_name(std::uint64_t id) { return fmt::format("{:016x}", id); }
@@ -164,7 +165,12 @@ Status Staging::stage(std::span<const Change> exact) {
   joined.reserve(bytes);
   for (const Change& change : changes) joined.append(change.data);
   if (!joined.empty()) TRY(data_->write(data_end_, joined));
-  data_->start_writeback();
+  // Only a sync keeps a deep queue at the device. The checkpoint's own tells of a failure.
+  if (joined.size() >= kLeastSyncedBytes) {
+    std::ignore = data_->sync();
+  } else {
+    data_->start_writeback();
+  }
   std::uint64_t position = std::exchange(data_end_, data_end_ + joined.size());
   for (const auto& [extent, data] : changes) {
     const std::scoped_lock lock(mutex_);

@@ -10,7 +10,7 @@
 namespace tidemark::store {
 namespace {
 
-constexpr std::size_t kMostVolumesAtOnce = 8;  // Each has several writes at the device.
+constexpr std::size_t kMostVolumesAtOnce = 16;  // Each has several writes at the device.
 constexpr std::size_t kLeastChangesForAThread = 16;
 
 // What a step does to one volume.

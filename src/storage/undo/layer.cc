@@ -167,9 +167,9 @@ Status Layer::flush() {
   if (pending_.hashes().empty()) return {};
   Bytes entry = frame(pending_, written_);
   if (!pending_data_.empty()) entry.resize(content_begin(written_ + entry.size()) - written_);
-  entry += pending_data_;
   TRY(file_->write(written_, entry));
-  written_ += entry.size();
+  if (!pending_data_.empty()) TRY(file_->write(written_ + entry.size(), pending_data_));
+  written_ += entry.size() + pending_data_.size();
   pending_.Clear();
   pending_data_.clear();
   return {};

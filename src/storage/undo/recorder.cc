@@ -7,6 +7,7 @@
 #include "base/rules.h"
 #include "env/faults.h"
 #include "undo/protocol.h"
+#include "undo/read_beside.h"
 #include "undo/recovery.h"
 
 namespace tidemark::undo {
@@ -69,14 +70,17 @@ Status Recorder::before_apply(store::Image& image, std::span<const store::Record
 
 std::vector<Extent> Recorder::will_read(std::span<const store::Record> records) {
   if (!layer_) return {};
+  foreseen_until_ = records.back().end;
   backlog::Place place;
   std::vector<Extent> gaps =
       find_unsaved(changed_by(records), place).value_or(std::vector<Extent>());
   std::erase_if(gaps, [&](const Extent& gap) { return span_->shares().at(gap.volume).only_lists; });
-  return gaps;
+  std::ranges::rotate(foreseen_, foreseen_.begin() + 1);
+  return foreseen_.back() = std::move(gaps);
 }
 
 Status Recorder::before_checkpoint(Lsn lsn) {
+  if (lsn >= foreseen_until_) foreseen_ = {};
   covered_ = std::max(covered_, lsn);
   if (is_marked_ == false) return {};
   return attempt(failed_seals_, [&]() -> Status {
@@ -275,7 +279,13 @@ Status Recorder::save_some(store::Image& image, const std::vector<Extent>& gaps,
   auto needs_content = [&](const Extent& gap) {
     return !span_->shares().at(gap.volume).only_lists;
   };
-  auto to_read = gaps | std::views::filter(needs_content);
+  // Those that will_read() has named are under way.
+  auto is_unstarted = [&](const Extent& gap) {
+    return needs_content(gap) && std::ranges::none_of(foreseen_, [&](const auto& some) {
+             return std::ranges::binary_search(some, gap);
+           });
+  };
+  auto to_read = gaps | std::views::filter(is_unstarted);
   backlog::start_reading(image, {to_read.begin(), to_read.end()}, 2 * kAheadBytes);  // A long step.
   std::uint64_t bytes = 0;
   bool has_enough = false;
@@ -292,13 +302,14 @@ Status Recorder::save_some(store::Image& image, const std::vector<Extent>& gaps,
     place = backlog::end_of(piece);
     return fail("that is enough for one sync");
   };
-  for (const Extent& gap : gaps) {
-    saving_ = gap.volume;
-    const Status added = needs_content(gap) ? read_pieces(image, gap, add) : layer_->add(gap, {});
-    if (has_enough) break;
-    TRY(added);
-  }
-  return {};
+  saving_ = gaps.front().volume;
+  const Status added =
+      read_beside(image, gaps, needs_content, [&](const Extent& gap, std::optional<ByteView> data) {
+        saving_ = gap.volume;
+        if (data) return add(gap, *data);
+        return needs_content(gap) ? read_pieces(image, gap, add) : layer_->add(gap, {});
+      });
+  return has_enough ? Status{} : added;
 }
 
 }  // namespace tidemark::undo

@@ -65,6 +65,8 @@ class Recorder final : public store::EarlyObserver {
   std::uint64_t followed_version_ = 0;
   std::optional<std::tuple<Lsn, Lsn, Extent>> interrupted_;  // It tells those records from others.
   backlog::Place saved_until_;
+  std::array<std::vector<Extent>, 2> foreseen_;  // The last answers of will_read().
+  Lsn foreseen_until_{};
   Lsn reached_{};
   Lsn next_hold_at_{};
   Lsn covered_{};

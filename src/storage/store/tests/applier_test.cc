@@ -123,20 +123,28 @@ TEST_F(Applying, ObserverSeesStagedExtentsWhenTheyJoinTheImage) {
   EXPECT_TRUE(sync_mark->overwritten == std::vector{old});
 }
 
-TEST_F(Applying, ObserverSeesEachRecordsOldContentThoughBatchesAreScheduledAhead) {
+// show-late-observers-the-image
+TEST(ApplyingAhead, ObserverSeesTheOldContentOfEachBatch) {
+  Rig rig;
+  rig.options.journal_size = 32 * kMiB;
+  rig.restart();
   const auto onlooker = std::make_shared<Onlooker>();
-  store->add_observer(onlooker, {});
-  std::vector<Bytes> versions{Bytes(200 * kKiB, '\0')};
-  for (int round = 1; round < 5; ++round) {
-    write(kLog, 0, versions.emplace_back(pattern(round, 200 * kKiB)));
+  rig.store->add_observer(onlooker, {});
+  constexpr std::uint64_t kPieces = 9;  // More than a batch.
+  std::vector<Bytes> versions(kPieces, Bytes(kMaxRecordPayload, '\0'));
+  for (std::uint64_t piece = 0; piece < 10 * kPieces; ++piece) {
+    rig.write(kLog, piece % kPieces * 2 * kMaxRecordPayload,
+              versions.emplace_back(pattern(piece, kMaxRecordPayload)));
   }
-  store->set_apply_limit(sync());
-  ASSERT_TRUE(wait_until([&] { return store->scheduled() - store->applied() > 600 * kKiB; }));
-  drain();
-  versions.pop_back();
+  rig.store->set_apply_limit(rig.sync());
+  ASSERT_TRUE(
+      rig.wait_until([&] { return rig.store->scheduled() - rig.store->applied() > 4 * kMiB; }));
+  rig.drain();
+  versions.resize(versions.size() - kPieces);
   EXPECT_TRUE(onlooker->overwritten == versions);
 }
 
+// staging-always-drains
 TEST_F(Applying, StagingDrainsThoughRecordsNeverStopRushingIn) {
   machine.timing().disk = 2ms;
   const Bytes data = pattern(1, 100 * kKiB);

@@ -2,8 +2,8 @@
 //
 //   apply_bench FOLDER VOLUME_MIB PAGES source|standby|history
 //
-// It writes each of PAGES places once, as fast as a journal of 512 MiB lets it, and counts them once
-// they are in the volumes and have left the journal. So run it once to give the places data.
+// It writes each of PAGES places once, as fast as a journal of 512 MiB lets it, and counts them
+// once they are in the volumes and have left the journal. So run it once to give the places data.
 // A standby may stage. With `history` it also keeps a snapshot of the beginning.
 #include <fcntl.h>
 
@@ -49,7 +49,11 @@ double processor_seconds() {
 class Driver {
  public:
   Driver(const Plan& plan, store::Store& store, std::vector<VolumeId> volumes, std::uint64_t seed)
-      : plan_(plan), store_(store), volumes_(std::move(volumes)), order_(plan.pages), random_(seed) {
+      : plan_(plan),
+        store_(store),
+        volumes_(std::move(volumes)),
+        order_(plan.pages),
+        random_(seed) {
     std::iota(order_.begin(), order_.end(), 0);
     std::ranges::shuffle(order_, random_);
   }
