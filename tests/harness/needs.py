@@ -35,6 +35,7 @@ NEEDS = {
         "tests/upgrade/test_released.py::test_a_group_that_restarts_together",
     ),
     "real_disk": (
+        "tests/disks/test_applying.py",
         "tests/project/test_lab.py::test_power_cut",
         "tests/replication/test_bench.py",
         "tests/replication/test_durability.py",

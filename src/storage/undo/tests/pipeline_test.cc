@@ -129,6 +129,7 @@ TEST(Pipeline, ASnapshotStaysRightWhileTheDiskIsFull) {
     Backlog backlog(spare);
     backlog.take_snapshot();
     backlog.append(600 * kKiB);
+    backlog.check_snapshots();
     backlog.disk.faults().capacity = backlog.disk.bytes_used() + spare;
     backlog.store->set_apply_limit(backlog.store->head());
     ASSERT_TRUE(backlog.wait_until([&] { return backlog.store->space_wanted() != 0; }));
