@@ -412,8 +412,9 @@ TEST(SnapshotInAFlood, CostsOtherDatabasesNoPoint) {
   };
   for (int round = 0; round < 24; ++round) flood();
   ASSERT_OK(rig.catch_up());
+  rig.run_for(3s);  // What is staged would later count as free.
   fake::Disk& disk = rig.machine("west-0").disk();
-  disk.faults().capacity = disk.bytes_used() - rig.inspect().history_bytes + 9 * kMiB / 2;
+  disk.faults().capacity = disk.bytes_used() - rig.inspect().history_bytes + 15 * kMiB / 2;
   rig.run_for(15s);
   ASSERT_OK(rig.create({.name = "all", .is_expendable = true}));
   const Nanos before = rig.inspect().points.back().unix_ms() * 1ms;
