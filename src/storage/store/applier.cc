@@ -308,7 +308,13 @@ std::uint64_t Applier::batch_bytes(std::uint64_t backlog) const {
   return std::max(usual, std::min(backlog / Pipeline::kDepth, step_bytes_));
 }
 
-// A job at the last one's end waits until all are applied.
+// At scheduled(), exactly. An observer that begins there has kept nothing of the records before.
+bool Applier::is_image_awaited() const {
+  return (!jobs_.empty() && jobs_.begin()->first == scheduled_) ||
+         (std::ranges::count(watches_, scheduled_, &Watch::from) != 0 &&
+          rule_holds("look-ahead-only-past-what-was-seen"));
+}
+
 void Applier::fill_pipeline(Lsn limit) {
   const bool was_behind = env_.clock.steady() < past_cache_until_;
   // It must not wait until the journal is pressed: by then the records have left memory.
@@ -316,7 +322,7 @@ void Applier::fill_pipeline(Lsn limit) {
   const std::uint64_t bytes = batch_bytes(limit - std::min(limit, applied()));
   while (pipeline_.size() < Pipeline::kDepth && scheduled_ < limit) {
     const bool is_ahead = pipeline_.size() != 0;
-    if (is_ahead && !jobs_.empty() && jobs_.begin()->first == scheduled_) return;
+    if (is_ahead && is_image_awaited()) return;
     if (is_ahead && limit - scheduled_ < bytes / 2) return;  // It would cost a sync.
     const Lsn from = scheduled_;
     const std::uint64_t run = long_run_bytes(limit, is_copying() ? kMaxRecordPayload : least_run);

@@ -141,6 +141,7 @@ class Applier {
   std::uint64_t long_run_bytes(Lsn limit, std::uint64_t least) const;
   std::shared_ptr<Batch> schedule_batch(Lsn limit, std::uint64_t bytes);
   std::uint64_t batch_bytes(std::uint64_t backlog) const;
+  bool is_image_awaited() const;
   void fill_pipeline(Lsn limit);
   Route choose_route(const Pipeline::Entry& entry) const;
 

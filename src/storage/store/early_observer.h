@@ -5,8 +5,8 @@
 
 namespace tidemark::store {
 
-// It may be shown records while those before them are still being written, though never across a
-// job. Where they overlap, it may then read either content, but it has kept an older one already.
+// It may be shown records while the last that it has seen are still being written, though never
+// across a job. Where they overlap it may then read either content, but it has kept an older one.
 class EarlyObserver : public ApplyObserver {
  public:
   // About what before_apply() would read for these later records. Never during another call.

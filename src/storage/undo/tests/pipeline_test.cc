@@ -42,6 +42,12 @@ class Backlog : public store::Rig {
     store->run_at(lsn, [=, this](store::Image&) { std::ignore = recorder_->reach(lsn); }, {});
   }
 
+  bool apply_up_to_the_snapshot() {
+    const Lsn lsn = kept_.back().first->lsn();
+    store->set_apply_limit(lsn);
+    return wait_for([&](Callback<> done) { store->run_at(lsn, [](auto&) {}, std::move(done)); });
+  }
+
   void start() {
     restart();
     auto found = recover(
@@ -49,8 +55,9 @@ class Backlog : public store::Rig {
         {});
     CHECK(found);
     log_ = std::make_shared<UndoLog>(folder_, found->spans, found->next_layer);
+    const Lsn recorded_from = found->newest ? log_->lsn_of(found->newest->header()) : Lsn{};
     recorder_ = std::make_shared<Recorder>(log_, store->id(), 96 * kKiB, std::move(found->newest));
-    store->add_observer(recorder_, store->imaged());
+    store->add_observer(recorder_, std::max(store->imaged(), recorded_from));
     for (auto& [hold, content] : kept_) {
       hold = log_->hold_again(hold->layer(), hold->terms());
       CHECK(hold);
@@ -121,6 +128,20 @@ TEST(Pipeline, ACrashAtAnyStepLeavesTheSnapshotAndEveryWrite) {
       backlog.check_snapshots();
       backlog.check_all();
     }
+  }
+}
+
+// look-ahead-only-past-what-was-seen
+TEST(Pipeline, WhatIsReplayedUpToASnapshotIsPartOfIt) {
+  for (std::uint64_t seed = 1; seed <= 20 && !HasFailure(); ++seed) {
+    Backlog backlog(seed);
+    backlog.append(100 * kKiB);
+    backlog.take_snapshot();
+    backlog.append(400 * kKiB);
+    ASSERT_TRUE(backlog.apply_up_to_the_snapshot());
+    backlog.cut_power();
+    backlog.start();
+    backlog.check_all();
   }
 }
 
