@@ -21,7 +21,7 @@ namespace {
 constexpr std::uint32_t kStateFormat = 2;  // Releases up to 0.2.1 wrote the first.
 
 bool has_ended(const proto::Rebuild& rebuild, const store::Store& store) {
-  return rebuild.has_end() && store.imaged() >= Lsn{rebuild.end()};
+  return rebuild.has_end() && std::min(store.imaged(), store.applied()) >= Lsn{rebuild.end()};
 }
 
 std::string data_dir_of(const store::Options& options) {

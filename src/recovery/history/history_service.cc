@@ -198,7 +198,8 @@ Status HistoryService::follow(ship::Inbox& inbox, const ship::Vitals& vitals, bo
 }
 
 void HistoryService::note_applied_cut() {
-  if (image_ && store_.imaged() >= Lsn{image_->lsn()}) applied_cut_ = image_->cut().name().number();
+  if (!image_ || std::min(store_.imaged(), store_.applied()) < Lsn{image_->lsn()}) return;
+  applied_cut_ = image_->cut().name().number();
 }
 
 void HistoryService::on_store_progress() {
