@@ -20,7 +20,7 @@ A volume that joins an old shard was safe: a copy refuses a layout that its conf
 
 **Found** by reading. Such a host takes writes that depend on the new shard's, and ships them with its old hello until it has polled.
 
-**Fix.** The new shard refuses a database's volumes until the owners of its other shards run on the config (`node/new_shard_wait.h`). It stores that they do, so it waits only once.
+**Fix.** The new shard refuses a database's volumes until the owners of its other shards run on the config (`node/new_volume_wait.h`). It stores that they do, so it waits only once.
 
 **Rejected.** Refusing the reload while such a host is silent: the host may as well be lost just after the rehearsal.
 

@@ -34,12 +34,34 @@ std::set<std::string> companions_of(const config::Config& config, const wire::Ep
   return names;
 }
 
-std::vector<std::string> kin_of(const config::Config& config, const config::Shard& shard) {
+std::vector<std::string> kin_of(const config::Config& config, const config::Shard& shard,
+                                const std::string& database) {
   std::vector<std::string> kin;
   for (const auto& [name, other] : config.shards) {
-    if (name != shard.name && share_a_database(shard, other)) kin.push_back(name);
+    const auto count = std::ranges::count(other.volumes, database, &config::Volume::database);
+    if (name != shard.name && count > 0) kin.push_back(name);
   }
   return kin;
+}
+
+std::vector<std::string> shared_volumes_of(const config::Config& config,
+                                           const config::Shard& shard) {
+  std::set<std::string_view> own;
+  for (const config::Volume& volume : shard.volumes) own.insert(volume.database);
+  std::set<std::string_view> shared;
+  std::vector<std::string> volumes;
+  for (const auto& [name, other] : config.shards) {
+    for (const config::Volume& volume : other.volumes) {
+      if (name == shard.name || !own.contains(volume.database)) continue;
+      shared.insert(volume.database);
+      volumes.push_back(volume.database + "/" + volume.name);
+    }
+  }
+  for (const config::Volume& volume : shard.volumes) {
+    if (shared.contains(volume.database)) volumes.push_back(volume.database + "/" + volume.name);
+  }
+  std::ranges::sort(volumes);
+  return volumes;
 }
 
 }  // namespace tidemark::group

@@ -11,7 +11,11 @@ namespace tidemark::group {
 // of these.
 std::set<std::string> companions_of(const config::Config& config, const wire::Epoch& epoch,
                                     const config::Shard& shard);
-// The other shards that share a database with it, on any host.
-std::vector<std::string> kin_of(const config::Config& config, const config::Shard& shard);
+// The other shards that have a volume of that database, on any host.
+std::vector<std::string> kin_of(const config::Config& config, const config::Shard& shard,
+                                const std::string& database);
+// Each volume of the databases that it shares with other shards, as "DATABASE/VOLUME". Sorted.
+std::vector<std::string> shared_volumes_of(const config::Config& config,
+                                           const config::Shard& shard);
 
 }  // namespace tidemark::group

@@ -35,7 +35,7 @@ void check_needed_config(env::Etcd& etcd, const std::string& shard, const proto:
         !rule_holds("ship-under-no-earlier-config")) {
       return {};
     }
-    return fail("the node that takes it over lacks config {}, which gave its database a new shard",
+    return fail("the node that takes it over lacks config {}, which gave its database a new volume",
                 needed->version().serial());
   };
   etcd.get_latest(key_of(shard), [check, done = std::move(done)](const auto& entry) mutable {

@@ -1,8 +1,8 @@
 // The earliest config under which a shard's cuts may be shipped. It is the last that gave one of
-// its databases a new shard, of which an earlier config's hello would not tell the standby.
+// its databases a volume elsewhere, of which an earlier config's hello would not tell the standby.
 //
-// Invariant: the new shard raises it before it answers for that database. A stand-in for the old
-// shard's owner reads it after the seal.
+// Invariant: that volume's shard raises it before it serves the volume. A stand-in reads it after
+// the seal.
 #pragma once
 
 #include "group/edition.h"

@@ -9,6 +9,7 @@
 #include "base/rules.h"
 #include "group/withheld.h"
 #include "node/far_data.h"
+#include "node/new_volume_wait.h"
 #include "node/older_rollbacks.h"
 #include "ship/inbox.h"
 #include "source/exports.h"
@@ -250,6 +251,7 @@ bool follow_configured_volumes(Copy& copy) {
     if (size == 0) volume.set_sector_bytes(adopted_sector_bytes(copy, configured.name));
     if (size >= configured.size) continue;
     if (size == 0) {
+      note_new_volume(copy, configured);
       state.mutable_copied()->erase(configured.name);
       state.mutable_unzeroed()->erase(configured.name);
       const std::uint64_t reborn_as = copy.disk.store().reborn_as(volume_id(configured.name));

@@ -444,7 +444,9 @@ void Node::take_early_requests() {
 
 void Node::answer(wire::CallerId caller, std::uint64_t id, const wire::SiteRecord& known,
                   const admin::proto::NodeStatus& more, std::optional<Nanos> asked_at) {
+  const Nanos now = env_.clock.boot();
   admin::proto::NodeStatus answer = status(known, asked_at);
+  if (asked_at) answer.set_waited_ns((now - *asked_at).count());
   answer.set_id(id);
   answer.MergeFrom(more);
   admin_.send(caller, wire::pack(answer));

@@ -38,7 +38,7 @@ void ServedVolumes::cancel() {
   lifetime_.renew();
   copiers_.clear();
   renaming_.cancel();
-  new_shard_wait_.cancel();
+  new_volume_wait_.cancel();
 }
 
 void ServedVolumes::on_serving() {
@@ -212,7 +212,7 @@ Result<std::shared_ptr<nbd::Export>> ServedVolumes::open(const std::string& name
     return refuse("is being restored", EAGAIN);
   if (growing_.contains(name)) return refuse("is growing", EAGAIN);
   if (const auto why = renaming_.why_refused(name); !why.empty()) return refuse(why, EAGAIN);
-  if (const auto why = new_shard_wait_.why_refused(name); !why.empty()) return refuse(why, EAGAIN);
+  if (const auto why = new_volume_wait_.why_refused(name); !why.empty()) return refuse(why, EAGAIN);
   if (takes_stale && !volume->is_withheld()) return refuse("is not stale", ENOENT);
   if (volume->is_withheld() && !takes_stale) {
     return refuse("was not part of the promoted cut: see `tidemark attach`", EPERM);
@@ -281,6 +281,7 @@ void ServedVolumes::store_change() {
   shown_layout_ = state().layout();
   const auto unzeroed = state().unzeroed();
   follow_configured_volumes(copy_);
+  new_volume_wait_.begin();
   state().clear_unzeroed();
   for (const auto& [name, from] : unzeroed) {
     if (growing_.contains(name))
@@ -392,7 +393,7 @@ void ServedVolumes::describe(admin::proto::ShardStatus& status) const {
   }
   for (const std::string& name : unattached_of(copy_)) status.add_returnable_volumes(name);
   renaming_.describe(status);
-  new_shard_wait_.describe(status);
+  new_volume_wait_.describe(status);
 }
 
 }  // namespace tidemark::node

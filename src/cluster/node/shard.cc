@@ -4,9 +4,9 @@
 
 #include "base/life.h"
 #include "config/change.h"
-#include "group/companions.h"
 #include "group/withheld.h"
 #include "node/layouts.h"
+#include "node/new_volume_wait.h"
 #include "node/promoted_place.h"
 #include "status/problem_code.h"
 #include "wire/images.h"
@@ -181,8 +181,9 @@ Status Shard::take(NextRole next) {
 Status Shard::found() {
   *disk.state().mutable_record() = record;
   disk.state().set_served_epoch(epoch());
-  disk.state().set_awaits_its_kin(config.replicate && !wire::is_member(record, shard.name) &&
-                                  !group::kin_of(config, shard).empty());
+  if (!wire::is_member(record, shard.name)) {
+    for (const config::Volume& volume : shard.volumes) note_new_volume(*this, volume);
+  }
   take_volumes_at(*this, Lsn{UINT64_MAX});
   change_role({});
   return {};

@@ -117,9 +117,10 @@ void note_problems(const std::string& site, const Answers& answers, Problems& al
       problems.add(node,
                    {shard.space_wanted_bytes() != 0 ? kDiskFull : kMachineSick, shard.sickness()});
       for (const std::string& partner : shard.awaited_shards()) {
-        problems.add(shard.name(),
-                     {kHandover, "is new or has moved, and the databases that it shares with " +
-                                     partner + " wait for that shard to serve"});
+        problems.add(
+            shard.name(),
+            {kHandover, "has new volumes or has moved, and the databases that it shares with " +
+                            partner + " wait for that shard to serve"});
       }
       for (const Problem& problem : block_problems(shard)) problems.add(node, problem);
       if (shard.phase() == Shard::QUIESCED) {
@@ -146,6 +147,13 @@ struct Copy {
 };
 using Copies = std::map<std::string, std::vector<Copy>>;
 
+// At most this long passed between a node's look at its shards and the end of the survey.
+Nanos age_of(const admin::proto::NodeStatus& answer, const Answers& answers) {
+  const Nanos survey = answers.answered_at - answers.asked_at;
+  const Nanos waited{answer.waited_ns() - answer.waited_ns() / 8};  // Its clock may be slewed.
+  return waited <= survey ? survey - waited : survey;
+}
+
 std::optional<Nanos> lag_of(const config::Config& config, const SiteStatus& status,
                             const Copies& copies, const Answers& answers) {
   const bool is_standby = status.role == wire::Role::kStandby;
@@ -157,13 +165,11 @@ std::optional<Nanos> lag_of(const config::Config& config, const SiteStatus& stat
       const admin::proto::NodeStatus& teller = answers.nodes.at(node);
       figures.push_back(
           {is_standby ? placement.owner() : node, node, shard->committed_cut(),
-           Nanos{shard->lag_ns()}, shard->dated_on(),
+           Nanos{shard->lag_ns()} + age_of(teller, answers), shard->dated_on(),
            teller.has_since_clock_jump_ns() && shard->lag_ns() >= teller.since_clock_jump_ns()});
     }
   }
-  std::optional<Nanos> lag = site_lag(figures);
-  if (lag) *lag += answers.answered_at - answers.asked_at;
-  return lag;
+  return site_lag(figures);
 }
 
 // One shard's figures, from the copy (or the stand-in) that is doing its work.

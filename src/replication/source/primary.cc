@@ -84,7 +84,7 @@ void Primary::follow_config() {
   if (sender_) sender_->set_carriers(placement_of(*site_, terms_).neighbours());
   outbox_->set_space(config.save_size, config.spool_size);
   follow_standby();
-  if (sender_ && terms_.kin != group::kin_of(config, config.shards.at(terms_.shard)))
+  if (sender_ && terms_.kin != group::shared_volumes_of(config, config.shards.at(terms_.shard)))
     start_sender();
 }
 
@@ -322,7 +322,7 @@ void Primary::stop_sender() {
 void Primary::start_sender() {
   stop_sender();
   if (is_paused_) return;
-  terms_.kin = group::kin_of(site_->config(), site_->config().shards.at(terms_.shard));
+  terms_.kin = group::shared_volumes_of(site_->config(), site_->config().shards.at(terms_.shard));
   sender_ = std::make_unique<ship::Sender>(
       env_, *outbox_, finder_, site_->pacing(), terms_,
       ship::Sender::Events{[this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },

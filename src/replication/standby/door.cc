@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
+#include "group/companions.h"
 #include "group/placement.h"
 #include "ship/voucher.h"
 #include "wire/owners.h"
@@ -213,13 +214,13 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
   const Sender kind = kind_of(caller, hello);
   if (kind == Sender::kStandIn) TRY(check_stand_in(caller, hello, **replica));
   if (kind == Sender::kSecondCopy) TRY(check_second_copy(**replica));
-  // Only the config says that cuts which lack such a shard do not protect its databases.
-  for (const std::string& shard : hello.kin()) {
-    if (config_.shards.contains(shard)) continue;
-    return std::unexpected(Error{
-        fmt::format("this copy's config lacks shard {}, which has a part of one of its databases",
-                    shard),
-        EAGAIN});
+  // Only the config says that cuts which lack another shard do not protect such a database.
+  const std::vector<std::string> shared = group::shared_volumes_of(config_, shard_);
+  for (const std::string& volume : hello.kin()) {
+    if (std::ranges::binary_search(shared, volume)) continue;
+    return std::unexpected(
+        Error{fmt::format("this copy's config lacks {}, of a database that spans shards", volume),
+              EAGAIN});
   }
   if (hello.has_layout() && !is_partner(caller)) TRY(events_.take_layout(hello.layout()));
   return replica;

@@ -94,6 +94,22 @@ TEST(Observer, DoesNotKnowWithoutEtcdWhatASilentLeaderHasPassed) {
   EXPECT_EQ(look(cluster, watcher, "east").there->promotable(), true);
 }
 
+TEST(Observer, DoesNotCountTheWaitForAFarClockAsLag) {
+  auto median_lag = [](int west_nodes) {
+    Cluster cluster(1, {.east_nodes = 3, .west_nodes = west_nodes, .shards = 2});
+    EXPECT_OK(cluster.start(kLight));
+    cluster.run_for(5s);
+    std::vector<Nanos> lags;
+    for (int sample = 0; sample < 41; ++sample) {
+      cluster.run_for(37ms);
+      lags.push_back(cluster.fresh_status("west").lag.value_or(1s));
+    }
+    std::ranges::sort(lags);
+    return lags[lags.size() / 2];
+  };
+  EXPECT_LT(median_lag(2), median_lag(3) + 15ms);
+}
+
 TEST(SourceStatus, HasNoLagOnceEmptyCopiesTurnItAway) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start(kLight));

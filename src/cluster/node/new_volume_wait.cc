@@ -1,4 +1,4 @@
-#include "node/new_shard_wait.h"
+#include "node/new_volume_wait.h"
 
 #include <algorithm>
 
@@ -13,29 +13,44 @@ namespace {
 constexpr Nanos kAskInterval = 100ms;
 }
 
-NewShardWait::NewShardWait(Copy& copy)
-    : copy_(copy), timer_(copy.env.loop.timer([this] { ask(); })) {
-  if (copy.disk.state().awaits_its_kin()) timer_->set(0ns);
+void note_new_volume(Copy& copy, const config::Volume& volume) {
+  if (copy.config.replicate && !group::kin_of(copy.config, copy.shard, volume.database).empty()) {
+    copy.disk.state().add_new_volumes(volume.name);
+  }
 }
 
-void NewShardWait::cancel() {
+NewVolumeWait::NewVolumeWait(Copy& copy)
+    : copy_(copy), timer_(copy.env.loop.timer([this] { ask(); })) {
+  begin();
+}
+
+void NewVolumeWait::begin() {
+  cancel();
+  informed_.clear();
+  demanded_.clear();
+  if (!copy_.disk.state().new_volumes().empty()) timer_->set(0ns);
+}
+
+void NewVolumeWait::cancel() {
   timer_->cancel();
   lines_.reset();
   lifetime_.renew();
 }
 
-const group::proto::Version& NewShardWait::own_config() const {
+const group::proto::Version& NewVolumeWait::own_config() const {
   return copy_.events.source().keeper().edition().version();
 }
 
-const std::string& NewShardWait::owner_of(const std::string& shard) const {
+const std::string& NewVolumeWait::owner_of(const std::string& shard) const {
   return group::Placement(copy_.config, copy_.record.epoch(), copy_.config.shards.at(shard))
       .owner();
 }
 
-std::vector<std::string> NewShardWait::awaited() const {
-  if (!copy_.disk.state().awaits_its_kin()) return {};
-  std::vector<std::string> kin = group::kin_of(copy_.config, copy_.shard);
+std::vector<std::string> NewVolumeWait::awaited_by(const std::string& volume) const {
+  const config::Volume* own = configured_as(copy_.shard, volume);
+  if (own == nullptr || std::ranges::count(copy_.disk.state().new_volumes(), volume) == 0)
+    return {};
+  std::vector<std::string> kin = group::kin_of(copy_.config, copy_.shard, own->database);
   std::erase_if(kin, [this](const std::string& shard) {
     return demanded_.contains(shard) &&
            (owner_of(shard) == copy_.node.name || informed_.contains(owner_of(shard)));
@@ -43,14 +58,22 @@ std::vector<std::string> NewShardWait::awaited() const {
   return kin;
 }
 
-void NewShardWait::ask() {
+std::set<std::string> NewVolumeWait::awaited() const {
+  std::set<std::string> shards;
+  for (const std::string& volume : copy_.disk.state().new_volumes()) {
+    std::ranges::copy(awaited_by(volume), std::inserter(shards, shards.end()));
+  }
+  return shards;
+}
+
+void NewVolumeWait::ask() {
   for (const std::string& shard : awaited()) {
     if (!demanded_.contains(shard)) return demand_config(shard);
   }
   ask_owners();
 }
 
-void NewShardWait::demand_config(const std::string& shard) {
+void NewVolumeWait::demand_config(const std::string& shard) {
   auto on_raised = [this, shard](const Status& raised) {
     if (raised) demanded_.insert(shard);
     timer_->set(raised ? 0ns : kAskInterval);
@@ -58,12 +81,12 @@ void NewShardWait::demand_config(const std::string& shard) {
   group::raise_needed_config(copy_.env.etcd, shard, own_config(), lifetime_.guard(on_raised));
 }
 
-void NewShardWait::ask_owners() {
+void NewVolumeWait::ask_owners() {
   std::set<std::string> owners;
   for (const std::string& shard : awaited()) owners.insert(owner_of(shard));
   if (owners.empty()) {
     lines_.reset();
-    copy_.disk.state().clear_awaits_its_kin();
+    copy_.disk.state().clear_new_volumes();
     return copy_.disk.save_state([] {});
   }
   group::proto::Request request;
@@ -78,20 +101,16 @@ void NewShardWait::ask_owners() {
   lines_->ask({owners.begin(), owners.end()}, request, {.in_all = 1s}, on_replies);
 }
 
-std::string NewShardWait::why_refused(const std::string& volume) const {
-  const config::Volume* own = configured_as(copy_.shard, volume);
-  for (const std::string& shard : awaited()) {
-    const auto& theirs = copy_.config.shards.at(shard).volumes;
-    if (std::ranges::count(theirs, own->database, &config::Volume::database) == 0) continue;
-    if (!demanded_.contains(shard)) return "is new, and waits for etcd to note that";
-    return fmt::format(
-        "is new, and waits for {} to take the config, as shard {} has the rest of its database",
-        owner_of(shard), shard);
-  }
-  return "";
+std::string NewVolumeWait::why_refused(const std::string& volume) const {
+  const std::vector<std::string> shards = awaited_by(volume);
+  if (shards.empty()) return "";
+  if (!demanded_.contains(shards.front())) return "is new, and waits for etcd to note that";
+  return fmt::format(
+      "is new, and waits for {} to take the config, as shard {} has the rest of its database",
+      owner_of(shards.front()), shards.front());
 }
 
-void NewShardWait::describe(admin::proto::ShardStatus& status) const {
+void NewVolumeWait::describe(admin::proto::ShardStatus& status) const {
   for (const std::string& shard : awaited()) status.add_awaited_shards(shard);
 }
 
