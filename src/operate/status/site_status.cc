@@ -150,7 +150,7 @@ using Copies = std::map<std::string, std::vector<Copy>>;
 // At most this long passed between a node's look at its shards and the end of the survey.
 Nanos age_of(const admin::proto::NodeStatus& answer, const Answers& answers) {
   const Nanos survey = answers.answered_at - answers.asked_at;
-  const Nanos waited{answer.waited_ns() - answer.waited_ns() / 8};  // Its clock may be slewed.
+  const Nanos waited{answer.waited_ns() - answer.waited_ns() / 1000};  // Clocks drift.
   return waited <= survey ? survey - waited : survey;
 }
 
