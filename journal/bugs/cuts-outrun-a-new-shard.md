@@ -34,3 +34,16 @@ A stand-in greeted by its leader's config. The owner had to take the config and 
 while its own is earlier. A like wait for an heir was built, and proved needless: a local copy that lacks the config refuses the stand-in's hello, so it is handed nothing. [The options](../decisions/config-of-a-cut.md).
 
 **Tests.** `NewKin.*` and `LaterConfig.*`.
+
+## A volume that joins an old shard (N177)
+
+**Found** by reading. The standby's refusal of an unknown layout stops commits only if they wait for that shard. One that is left behind or detached stops nothing,
+so the rest of the database passed for whole if the source was lost before the standby had the config.
+
+**Fix.** A hello names each volume of the databases that span shards, with its database. And the wait is now a volume's, whichever shard gets it: that shard may be left behind a moment later.
+
+**Cost.** Such a volume opens a write of etcd later, and the rest of its database ships once the standby has the config.
+
+**What is left,** by reading. A shard that is handed over during that wait does not pass it on. It takes a kin's host that missed the reload too, and then the heir's being left behind and a disaster, all before that host polls.
+
+**Tests.** `NewKin.SoDoesAVolumeThatJoinsAnOldShard` and `NewShard.NorBeforeOneThatGivesADetachedShardAVolume`.

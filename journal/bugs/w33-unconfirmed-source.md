@@ -88,5 +88,6 @@ The source refuses and names `confirm`, which the simulated operator now gives: 
 
 **What is left.** An *old* disk beside an emptied etcd looks like one that was only down. So does an empty one beside an etcd that missed a promotion without etcd, and never stopped.
 If the source's own etcd is emptied as well, it takes the group for new.
+One option is not built: to take no node's word after a refill until it has heard the source. A restart of etcd counts as a refill, so a power cut in both sites would then always need `confirm`.
 
 **Tests.** `Confirmation.AnEmptiedDiskAndAnEmptiedEtcdDoNotUndoAPromotion`, `NorDoTheySpeakForNodesThatKnowOfOne` and `AStandbyThatHasLostItsDiskOrItsEtcd…`.

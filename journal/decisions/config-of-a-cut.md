@@ -18,5 +18,4 @@ Only the chosen options were built.
 | | The leader reads `config` after the seal | Any config that it cannot take would bar every stand-in. |
 | | **The new shard writes `needed-config/SHARD` for its kin** | Chosen. Only such a reload writes. A stand-in begins one read of etcd later. |
 
-**What is left,** by reading. A hello names shards, so the standby is not held to a config that adds a volume to an *existing* shard which its commits leave out.
-If the source is lost before the standby has that config, the rest of that database passes for whole.
+A hello first named shards, which missed [a volume that joins an old shard](../bugs/cuts-outrun-a-new-shard.md#a-volume-that-joins-an-old-shard-n177).

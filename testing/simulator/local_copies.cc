@@ -27,6 +27,14 @@ std::optional<std::vector<Window>> Oracle::windows_of_local_copy(const Part& par
                                                  : history.contents_like(held->image, holes)) {
     std::ranges::copy(history.windows_of(content), std::back_inserter(windows));
   }
+  // It may have stopped before the rollback of a part that no client had read in this epoch.
+  if (const History* before = history_before(log, part.name);
+      windows.empty() && before != nullptr && log.parts.at(part.name).began_unread &&
+      rollbacks_.has_begun_on(part.name) &&
+      !(before->contents_like(held->image, holes).empty() &&
+        before->windows_of_blend(held->image, holes).empty())) {
+    windows = history.windows_of(fingerprint_of({}));
+  }
   // A stand-in, which names no hash, may have brought it to a seal that etcd then forgot.
   const bool is_of_a_lost_seal =
       held->progress.exact().hash() == 0 && history.has_dropped(fingerprint_of(held->image));

@@ -64,5 +64,28 @@ TEST(Oracle, APartThatIsRolledBackUnreadBeganAsThePromotedCutAndAsNoOlderOne) {
   EXPECT_FALSE(oracle.verdict());
 }
 
+TEST(Oracle, ALocalCopyThatMissedTheRollbackOfAWithheldPartStillHasThePromotedCut) {
+  Cluster cluster(1, {.east_nodes = 1, .west_nodes = 2, .shards = 1, .source_copies = 2});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  const Image promoted = committed_image(cluster);
+  cluster.traffic().client("west", "s0").stay_away();
+  cut_power(cluster, "east");
+  cluster.run_for(1s);
+  cluster.console("west").begin_promotion();
+  ASSERT_OK(cluster.await_command("west"));
+  cluster.run_for(3s);
+  cluster.machine("west-1").kill();
+  const Part& part = cluster.hosts().parts().at("s0");
+  ASSERT_FALSE(
+      read_received(cluster.machine("west-1").disk(), folder_of("s0"), part)->image.empty());
+  Oracle& oracle = cluster.oracle();
+  oracle.expect_rollback({{"s0", Image(promoted.size(), 'x')}}, true);
+  oracle.expect_any_content(part, false);
+  oracle.note_rolled_back(2, "s0");
+  EXPECT_FALSE(oracle.check_local_copies_are_current("s0"));
+  EXPECT_OK(oracle.verdict());
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
