@@ -218,9 +218,9 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
   const std::vector<std::string> shared = group::shared_volumes_of(config_, shard_);
   for (const std::string& volume : hello.kin()) {
     if (std::ranges::binary_search(shared, volume)) continue;
-    return std::unexpected(
-        Error{fmt::format("this copy's config lacks {}, of a database that spans shards", volume),
-              EAGAIN});
+    return std::unexpected(Error{fmt::format("this copy's config lacks a part of database {}",
+                                             volume.substr(0, volume.find('/'))),
+                                 EAGAIN});
   }
   if (hello.has_layout() && !is_partner(caller)) TRY(events_.take_layout(hello.layout()));
   return replica;

@@ -87,7 +87,7 @@ TEST(LaterConfig, AnHeirServesNothingBeforeItKnowsOfANewShard) {
   const auto serves = [&] { return hosts.host("east-1")->open("s0.data").has_value(); };
   EXPECT_FALSE(cluster.world().run_until(serves, 10s));
   EXPECT_THAT(hosts.node("east-2")->status({}).DebugString(),
-              testing::HasSubstr("config lacks s0/s0.log2"));
+              testing::HasSubstr("config lacks a part of database s0"));
 }
 
 // Database "a" spans s1 and s2, and has parted. The host of s3 was left behind before that.
