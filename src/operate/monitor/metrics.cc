@@ -75,6 +75,9 @@ void add_disk(Sheet& sheet, const Shard& shard) {
   add("journal_capacity_bytes", "The journal's size.", shard.journal_capacity_bytes());
   add("staged_bytes", "Received data that waits outside the journal.", shard.staged_bytes());
   add("space_wanted_bytes", "Disk space to free for it to go on.", shard.space_wanted_bytes());
+  add("slowed_seconds_total", "Time in which writes waited because the volumes' disk was behind.",
+      Nanos(shard.slowed_ns()));
+  add("logged_checksums", "Checksums that wait in the log to be merged.", shard.logged_checksums());
   add("journaled_bytes_total", "Bytes written to the journal.", shard.journaled_bytes());
   if (const admin::proto::BlockHealth& blocks = shard.blocks(); shard.has_blocks()) {
     add("bad_blocks", "Blocks that cannot be read here, and are not mended yet.", blocks.bad());

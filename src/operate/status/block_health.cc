@@ -63,6 +63,15 @@ Problems block_problems(const admin::proto::ShardStatus& shard) {
                                          "this lasts, its disk is too slow or too busy",
                                          shard.name(), config::format_duration(age))});
   }
+  if (shard.is_slowed()) {
+    problems.push_back(
+        {Code::kWritesSlowed,
+         fmt::format("slows the writes to {} down, because its disk does not keep up with {}",
+                     shard.name(),
+                     shard.has_full_checksum_log()
+                         ? "them. They are so scattered that each also rewrites a page of checksums"
+                         : "them")});
+  }
   if (blocks.follows_a_trust() && shard.phase() == admin::proto::ShardStatus::RECEIVING) {
     problems.push_back(
         {Code::kAtRisk,

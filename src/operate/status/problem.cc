@@ -21,6 +21,7 @@ constexpr auto kNames = std::to_array<Naming>({
     {kNodeSilent, "node-silent"},
     {kMachineSick, "machine-sick"},
     {kDiskFull, "disk-full"},
+    {kWritesSlowed, "writes-slowed"},
     {kLongHolds, "long-holds"},
     {kNoLeader, "no-leader"},
     {kEtcdDown, "etcd-down"},

@@ -9,6 +9,7 @@ enum class Code {
   kNodeSilent,
   kMachineSick,
   kDiskFull,
+  kWritesSlowed,
   kLongHolds,
   kNoLeader,
   kEtcdDown,

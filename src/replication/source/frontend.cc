@@ -235,7 +235,7 @@ std::size_t Frontend::try_append_first_request() {
     records += records_for(change.data);
     has_more = change.has_sequel;
   }
-  if (!store_->has_room(bytes, records)) return 0;
+  if (!store_->admits(bytes, records)) return 0;
   // One ticket does for all: to ask again could mark a cut between them.
   const std::optional<cut::Ticket> ticket = sequence();
   const Lsn begin = store_->head();
@@ -249,7 +249,7 @@ std::size_t Frontend::try_append_first_request() {
 }
 
 bool Frontend::try_append(Change& change) {
-  if (!store_->has_room(change.data.size(), records_for(change.data))) return false;
+  if (!store_->admits(change.data.size(), records_for(change.data))) return false;
   if (change.is_lent) {
     const std::uint64_t record = change.has_begun ? store_->prepared_records() : 0;
     if (Status clean = check_share(change.extent, change.data, record); !clean) {

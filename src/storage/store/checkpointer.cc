@@ -50,9 +50,13 @@ bool Checkpointer::is_due() {
     return true;
   }
   const std::uint64_t gain = (applier_.applied() - checkpoint_) + applier_.drained_bytes();
-  if (gain == 0 && !is_overdue_ && !applier_.volumes().has_news()) return false;
+  const SumKeeper& keeper = applier_.volumes().keeper();
+  if (gain == 0 && !is_overdue_ && !applier_.volumes().has_news() && keeper.logged_runs() == 0) {
+    return false;
+  }
   if (!is_overdue_ && !deadline_->is_set()) {
-    deadline_->set(applier_.is_copying() ? kLongestWaitOfACopy : kLongestWait);
+    const bool is_brisk = applier_.is_copying() || keeper.is_merging_in_a_lull();
+    deadline_->set(is_brisk ? kLongestWaitOfACopy : kLongestWait);
   }
   // A quarter of an empty journal, falling to nothing as it fills.
   const std::uint64_t room = journal_.ring().capacity() - (journal_.head() - checkpoint_);

@@ -7,6 +7,7 @@
 #include "store/folder.h"
 #include "store/lineage.h"
 #include "store/mending_reads.h"
+#include "store/pacer.h"
 #include "store/rebirth.h"
 #include "store/truncator.h"
 
@@ -156,6 +157,22 @@ class JournaledStore final : public Store, private Host {
 
   bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const override {
     return !is_halted_ && journal_.has_room(payload_bytes, records);
+  }
+
+  bool admits(std::uint64_t payload_bytes, std::uint64_t records) override {
+    if (!has_room(payload_bytes, records)) return false;
+    if (!pacer_.is_on()) return true;
+    const std::uint64_t room = capacity() - (head() - tail());
+    if (room >= capacity() / 2 || prepared_records() != 0) return true;
+    const std::uint64_t bytes = payload_bytes + records * sizeof(Header);
+    const Nanos delay = pacer_.delay_for(bytes, room, env_.clock.steady());
+    if (delay != 0ns && !paced_->is_set()) paced_->set(delay);
+    return delay == 0ns;
+  }
+
+  Slowing slowing() const override {
+    return {pacer_.slowed(), pacer_.has_slowed_lately(env_.clock.steady()),
+            volumes_->keeper().is_full(), volumes_->keeper().logged_runs()};
   }
 
   Lsn append_write(VolumeId volume, std::uint64_t offset, Payload data) override {
@@ -351,6 +368,12 @@ class JournaledStore final : public Store, private Host {
     }
   }
 
+  // Whoever can end any other wait does so once the journal is full, so that had better be soon.
+  bool waits_for_volumes() const {
+    return applier_.is_pressed() && !is_held_ && pinned_from_ > checkpointer_.checkpoint() &&
+           space_wanted() == 0;
+  }
+
   bool is_in_volumes(Lsn end) const { return applied() >= end && !applier_.has_staging(); }
 
   bool has_replayed(Lsn end) const {
@@ -415,7 +438,11 @@ class JournaledStore final : public Store, private Host {
         applier_.pump();
       }
       overlay_.retire(applied());
+      const Lsn old_tail = tail();
       journal_.release(std::min({checkpointer_.checkpoint(), overlay_.retired(), pinned_from_}));
+      if (const bool waits = waits_for_volumes(); waits || pacer_.is_on()) {
+        pacer_.note_journal(waits, tail() != old_tail, env_.clock.steady());
+      }
       journal_.cool(std::min(overlay_.retired(), kept_from_),
                     std::min(pinned_from_, applier_.wanted_in_memory_from()));
     }
@@ -450,6 +477,11 @@ class JournaledStore final : public Store, private Host {
   Callback<> after_pause_;
   std::unique_ptr<env::Timer> pause_ =
       env_.loop.timer([this] { std::exchange(after_pause_, {})(); });
+  Pacer pacer_;
+  std::unique_ptr<env::Timer> paced_ = env_.loop.timer([this] {
+    reported_.reset();
+    wake();
+  });
   Mender mender_;
   MendingReads mending_reads_{env_, mender_, std::bind_front(&JournaledStore::read_once, this)};
   Lifetime lifetime_;

@@ -46,6 +46,14 @@ struct Events {
   Callback<Error> on_failure;
 };
 
+// Of clients' writes, because the volumes take them too slowly.
+struct Slowing {
+  Nanos total{};
+  bool is_lasting = false;    // For over a second, and until lately.
+  bool has_full_log = false;  // Of checksums, so that each scattered write costs the disk more.
+  std::uint64_t logged_runs = 0;
+};
+
 struct Note {
   Lsn end{};
   Bytes bytes;
@@ -110,6 +118,10 @@ class Store {
   // --- Appending. Each needs has_room(), and returns the record's end. The records of one turn of
   // the loop become durable together, unasked and as soon as the disk allows.
   virtual bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const = 0;
+  // The same for a client's write, which it also slows down while the volumes are behind. If it is
+  // true, append. If not, an on_progress follows.
+  virtual bool admits(std::uint64_t payload_bytes, std::uint64_t records) = 0;
+  virtual Slowing slowing() const = 0;
   virtual Lsn append_write(VolumeId volume, std::uint64_t offset, Payload data) = 0;
   virtual Lsn append_zero(const Extent& extent) = 0;
   virtual Lsn append_note(ByteView note) = 0;  // At most 4 KiB.

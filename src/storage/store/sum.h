@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <optional>
 #include <vector>
 
 #include "store/block.h"
@@ -68,6 +69,9 @@ class SumRuns {
   std::vector<SumRun> within(std::uint64_t first, std::uint64_t end,
                              std::size_t max_runs = SIZE_MAX) const;
   std::vector<SumRun> all() const { return within(0, UINT64_MAX); }
+  std::optional<SumRun> first_from(std::uint64_t block) const;  // Clipped too.
+  // All, less the blocks of `ranges`.
+  std::vector<SumRun> outside(const SumRuns& ranges, std::size_t max_runs = SIZE_MAX) const;
 
  private:
   struct Front {
@@ -75,7 +79,12 @@ class SumRuns {
     Sum sum;
   };
 
-  absl::btree_map<std::uint64_t, Front> runs_;  // By end.
+  using Map = absl::btree_map<std::uint64_t, Front>;  // By end.
+
+  // Gives how many blocks it has erased, and the run that follows them.
+  std::pair<std::uint64_t, Map::iterator> cut(std::uint64_t first, std::uint64_t end);
+
+  Map runs_;
 };
 
 }  // namespace tidemark::store

@@ -1,22 +1,43 @@
 #include "store/sum_table.h"
 
+#include <ranges>
+
 namespace tidemark::store {
+namespace {
+constexpr std::size_t kRunsUnderLock = 64;  // The loop's reads wait for that.
+}
 
 SumTable::SumTable(const env::Clock& clock, std::shared_ptr<env::File> file,
                    std::shared_ptr<env::File> spare, std::shared_ptr<SumPageCache> cache, Sum root,
-                   Hooks hooks)
+                   SumRuns logged, Hooks hooks)
     : file_(std::move(file)),
       hooks_(std::move(hooks)),
       tree_(file_, std::move(spare), std::move(cache),
             {clock, std::bind_front(&SumTable::guess_leaf, this),
              std::bind_front(&SumTable::unchanged_sum, this), hooks_.on_healed}),
-      root_(root) {}
+      root_(root),
+      logged_(std::move(logged)) {}
 
 SumTable::View SumTable::view(std::uint64_t first, std::uint64_t end, std::size_t max_runs) {
   const std::scoped_lock lock(mutex_);
-  View seen{root_, frozen_.within(first, end, max_runs)};
-  for (const SumRun& run : recent_.within(first, end, max_runs)) seen.changes.push_back(run);
+  View seen{root_, logged_.within(first, end, max_runs)};
+  for (const SumRuns* newer : {&frozen_, &recent_}) {
+    for (const SumRun& run : newer->within(first, end, max_runs)) seen.changes.push_back(run);
+  }
   return seen;
+}
+
+bool SumTable::has_in_memory(const SumRun& run) {
+  const std::scoped_lock lock(mutex_);
+  std::uint64_t at = run.first;
+  for (const SumRuns* runs : {&logged_, &frozen_, &recent_}) {
+    while (at < run.end) {
+      const std::optional<SumRun> next = runs->first_from(at);
+      if (!next || next->first != at) break;
+      at = next->end;
+    }
+  }
+  return at >= run.end;
 }
 
 Sum SumTable::root() {
@@ -24,11 +45,26 @@ Sum SumTable::root() {
   return root_;
 }
 
-Sum SumTable::visit_changes(absl::FunctionRef<void(const SumRuns&)> visit) {
+Sum SumTable::visit_changes(Visit visit_newer, Visit visit_logged) {
   const std::scoped_lock lock(mutex_);
-  visit(frozen_);
-  visit(recent_);
+  visit_newer(frozen_);
+  visit_newer(recent_);
+  visit_logged(logged_);
   return root_;
+}
+
+std::vector<SumRun> SumTable::logged_leaves(std::uint64_t first, std::uint64_t end,
+                                            std::size_t most) {
+  std::vector<SumRun> leaves;
+  while (leaves.size() < most) {
+    const std::scoped_lock lock(mutex_);
+    const std::optional<SumRun> run = logged_.first_from(first);
+    if (!run || run->first >= end) break;
+    const std::uint64_t leaf = run->first - run->first % kSumsInPage;
+    leaves.push_back({leaf, leaf + 1});
+    first = leaf + kSumsInPage;
+  }
+  return leaves;
 }
 
 Result<std::optional<SumTree::Leaf>> SumTable::leaf_of(Sum root, std::uint64_t block,
@@ -82,7 +118,20 @@ Result<SumRun> SumTable::run_at(std::uint64_t first, std::uint64_t end) {
   return run;
 }
 
-void SumTable::prefetch(std::span<const SumRun> sorted) { tree_.prefetch(root(), sorted); }
+void SumTable::prefetch(std::span<const SumRun> sorted) {
+  std::vector<SumRun> wanted;
+  std::ranges::remove_copy_if(sorted, std::back_inserter(wanted),
+                              std::bind_front(&SumTable::has_in_memory, this));
+  tree_.prefetch(root(), wanted);
+}
+
+Status SumTable::heal_leaf_of(const SumRun& run) {
+  if (has_in_memory(run)) return {};
+  const auto leaf = leaf_of(root(), run.first, SumTree::Wait::kYes);
+  if (leaf && !*leaf) return heal_leaf_of(run);
+  if (!leaf && leaf.error().code != kPageInDoubt) TRY(leaf);
+  return {};
+}
 
 void SumTable::set(const SumRun& run) {
   const std::scoped_lock lock(mutex_);
@@ -148,18 +197,50 @@ bool SumTable::freeze() {
   } else {
     for (const SumRun& run : std::exchange(recent_, {}).all()) frozen_.set(run);
   }
-  return !frozen_.empty();
+  return !frozen_.empty() || !logged_.empty();
 }
 
-Result<Sum> SumTable::write_frozen() {
+Result<Sum> SumTable::merge(const SumRuns& ranges) {
+  if (ranges.empty()) return root();
+  std::vector<SumRun> runs;
+  for (const SumRun& range : ranges.all()) {
+    // Both are sorted, and the frozen ones win.
+    std::uint64_t at = range.first;
+    const auto take_logged_up_to = [&](std::uint64_t end) {
+      std::ranges::copy(logged_.within(at, end), std::back_inserter(runs));
+    };
+    for (const SumRun& run : frozen_.within(range.first, range.end)) {
+      take_logged_up_to(run.first);
+      runs.push_back(run);
+      at = run.end;
+    }
+    take_logged_up_to(range.end);
+  }
   const std::scoped_lock lock(merging_);
-  return tree_.merge(root(), frozen_.all());
+  return tree_.merge(root(), runs);
 }
 
-void SumTable::take_root(Sum root) {
+// Each step leaves every block's entry as it was: the frozen runs go last, and hide the rest.
+void SumTable::commit(Sum root, const SumRuns& ranges) {
+  if (root != this->root()) {
+    const std::scoped_lock lock(merging_, mutex_);
+    root_ = root;
+  }
+  for (const SumRun& range : ranges.all()) {
+    while (true) {
+      const std::vector<SumRun> some = logged_.within(range.first, range.end, kRunsUnderLock);
+      if (some.empty()) break;
+      const std::scoped_lock lock(mutex_);
+      logged_.erase(range.first, some.back().end);
+    }
+  }
+  const std::vector<SumRun> kept = frozen_.outside(ranges);
+  for (const auto some : kept | std::views::chunk(kRunsUnderLock)) {
+    const std::scoped_lock lock(mutex_);
+    for (const SumRun& run : some) logged_.set(run);
+  }
   SumRuns written;
-  const std::scoped_lock lock(merging_, mutex_);
-  root_ = root;
+  const std::scoped_lock lock(mutex_);
   std::swap(frozen_, written);
 }
 

@@ -9,6 +9,7 @@ namespace tidemark::store {
 namespace {
 
 constexpr int kReadTries = 3;
+constexpr std::ptrdiff_t kRunsAhead = 512;  // Of a merge. Few enough to stay in the cache.
 // With one page. A checkpoint that needs it waits this long, so writes do once the journal is full.
 constexpr Nanos kPatience = 1min;
 
@@ -120,7 +121,7 @@ void SumTree::prefetch(Sum root, std::span<const SumRun> runs) const {
 }
 
 void SumTree::prefetch_level(const Node& node, int level, std::span<const SumRun> runs) const {
-  if (!node.entry.is_page()) return;
+  if (!node.entry.is_page() || runs.empty()) return;
   if (node.level == level) return start_loading(node);
   const auto page = load(node, Wait::kYes).value_or(nullptr);
   if (!page) return;
@@ -132,11 +133,29 @@ void SumTree::prefetch_level(const Node& node, int level, std::span<const SumRun
 
 Result<Sum> SumTree::merge(Sum root, std::span<const SumRun> runs) {
   forget_guesses();
+  merged_root_ = root;
+  unread_ = runs;
   return runs.empty() ? root : merge_below({root}, runs);
+}
+
+// The pages are too many to wait for one by one, and on a large volume few share a parent.
+void SumTree::read_ahead(const SumRun& reached) {
+  if (unread_.empty() || unread_.data() - &reached >= kRunsAhead) return;
+  const auto count = std::min(std::ssize(unread_), &reached - unread_.data() + 2 * kRunsAhead);
+  // A leaf that one run replaces is not read.
+  std::vector<SumRun> edges;
+  for (const SumRun& run : unread_.first(count)) {
+    if (run.first % kSumsInPage != 0 || run.end - run.first < kSumsInPage) {
+      edges.push_back({run.first, run.first + 1});
+    }
+  }
+  unread_ = unread_.subspan(count);
+  prefetch(merged_root_, edges);
 }
 
 Result<Sum> SumTree::merge_below(const Node& node, std::span<const SumRun> runs) {
   if (runs.front().first <= node.first && runs.front().end >= node.end()) return runs.front().sum;
+  read_ahead(runs.front());
   std::shared_ptr<const SumPage> old;
   if (node.entry.is_page()) {
     auto loaded = load(node, Wait::kYes);
@@ -147,15 +166,6 @@ Result<Sum> SumTree::merge_below(const Node& node, std::span<const SumRun> runs)
   const auto page = old ? std::make_shared<SumPage>(*old) : std::make_shared<SumPage>();
   if (!old) page->fill(node.entry.is_page() ? kSumLost : node.entry);
 
-  if (node.level == 2) {
-    // The leaves are too many to wait for one by one. One that is replaced whole is not read.
-    std::ignore = node.for_each_reached(runs, [&](std::uint64_t index, auto reaching) {
-      const Node leaf = node.child(*page, index);
-      const bool is_whole = reaching[0].first <= leaf.first && reaching[0].end >= leaf.end();
-      if (!is_whole) prefetch_level(leaf, 1, reaching);
-      return Status{};
-    });
-  }
   TRY(node.for_each_reached(runs, [&](std::uint64_t index, auto reaching) -> Status {
     const auto merged = merge_below(node.child(*page, index), reaching);
     TRY(merged);

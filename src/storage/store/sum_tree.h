@@ -139,12 +139,15 @@ class SumTree {
   Status check_may_give_up(const Node& node, const Error& read_error);
   bool fails_everywhere() const;
   void prefetch_level(const Node& node, int level, std::span<const SumRun> runs) const;
+  void read_ahead(const SumRun& reached);
   Result<Sum> merge_below(const Node& node, std::span<const SumRun> runs);
 
   std::shared_ptr<env::File> file_;
   std::shared_ptr<env::File> spare_;
   std::shared_ptr<SumPageCache> cache_;
   Healing healing_;
+  Sum merged_root_;                        // These two are of the merge that is under way.
+  std::span<const SumRun> unread_;         // Runs whose pages have not been asked for.
   std::map<std::uint64_t, Doubt> doubts_;  // By place.
   Sum hopeless_;  // The last page that heal() could not find, which it does not try again.
 };

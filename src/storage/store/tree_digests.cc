@@ -13,11 +13,11 @@ Sum digest_of_run(Sum entry) {
   return entry == kNoSumYet ? kNoSumYet : kNoDigest;
 }
 
-Sum fold(const SumPage& digests) {
+Sum fold(std::span<const Sum> digests) {
   const Sum front = digests.front();
   if (!front.is_page() && std::ranges::count(digests, front) == kSumsInPage) return front;
   if (!std::ranges::all_of(digests, is_known)) return kNoDigest;
-  return Sum::page(XXH3_64bits(digests.data(), sizeof digests), false);
+  return Sum::page(XXH3_64bits(digests.data(), digests.size_bytes()), false);
 }
 
 std::uint64_t seal_of(Sum entry, Sum digest) {
@@ -36,6 +36,17 @@ std::optional<Cover::Part> part_of(VolumeId volume, const std::vector<SumRun>& r
   const auto& [first, end, sum] = runs.front();
   return Cover::Part{{volume, first * kBlockBytes, (end - first) * kBlockBytes},
                      may_be_zeroes && sum.is_zeroes()};
+}
+
+std::bitset<kSumsInPage> children_reached(const DigestPage& page, const SumRuns& runs) {
+  std::bitset<kSumsInPage> reached;
+  const std::uint64_t child_blocks = blocks_below(page.level - 1);
+  for (std::uint64_t index = 0; index < kSumsInPage; ++index) {
+    const std::optional<SumRun> run = runs.first_from(page.first + index * child_blocks);
+    index = run ? (run->first - page.first) / child_blocks : kSumsInPage;
+    if (index < kSumsInPage) reached.set(index);
+  }
+  return reached;
 }
 
 }  // namespace
@@ -77,6 +88,22 @@ void TreeDigests::prefetch(const DigestPage& page) {
   if (node->level > 1 && file() != nullptr) {
     file()->prefetch({inner_place(*node) * sizeof(Memos), sizeof(Memos)});
   }
+}
+
+// None if they are too many for a page above level 2. The comparison then asks for its children.
+std::optional<std::vector<SumRun>> TreeDigests::logged_leaves(const DigestPage& page,
+                                                              std::int64_t most) {
+  const std::size_t limit = page.level == 2 ? kSumsInPage : std::max<std::int64_t>(most, 0);
+  auto leaves =
+      volume_.sums().logged_leaves(page.first, page.first + blocks_below(page.level), limit + 1);
+  return leaves.size() > limit ? std::nullopt : std::optional(std::move(leaves));
+}
+
+std::int64_t TreeDigests::prefetch_logged(const DigestPage& page, std::int64_t most) {
+  const auto leaves = page.level == 1 ? std::nullopt : logged_leaves(page, most);
+  if (!leaves) return 0;
+  tree_.prefetch(volume_.sums().root(), *leaves);
+  return std::ssize(*leaves);
 }
 
 Result<Sum> TreeDigests::digest_page(const Node& node) {
@@ -150,10 +177,26 @@ Status TreeDigests::find_holes(DigestPage& page) {
   return {};
 }
 
+// Each of these children is filled as a page of its own, and so at one moment of its own.
+Status TreeDigests::work_out(DigestPage& page, const std::bitset<kSumsInPage>& logged) {
+  if (logged.none()) return {};
+  const bool is_worth_it = !volume_.is_in_doubt() && logged_leaves(page, pages_left_);
+  for (std::uint64_t index = 0; index < kSumsInPage; ++index) {
+    if (!logged[index]) continue;
+    page.children[index] = kNoDigest;
+    if (!is_worth_it) continue;
+    --pages_left_;
+    DigestPage child{page.volume, page.level - 1, page.child(index).offset / kBlockBytes};
+    TRY(fill(child));
+    page.children[index] = fold(child.children);
+  }
+  return {};
+}
+
 Status TreeDigests::fill(DigestPage& page) {
   std::vector<Cover> covers;
-  std::vector<SumRun> newer;  // Than the tree, oldest first.
-  const Sum root = volume_.sums().visit_changes([&](const SumRuns& changes) {
+  std::vector<SumRun> newer;  // Than the log, oldest first.
+  const auto visit_newer = [&](const SumRuns& changes) {
     if (page.level == 1 && rule_holds("compare-what-the-tree-lacks")) {
       std::ranges::copy(changes.within(page.first, page.first + kSumsInPage),
                         std::back_inserter(newer));
@@ -163,7 +206,18 @@ Status TreeDigests::fill(DigestPage& page) {
       return part_of(page.volume,
                      changes.within(rest.offset / kBlockBytes, rest.end() / kBlockBytes, 1), true);
     });
-  });
+  };
+  std::vector<SumRun> logged_blocks;         // Of a leaf.
+  std::bitset<kSumsInPage> logged_children;  // Of any other page.
+  const auto visit_logged = [&](const SumRuns& logged) {
+    if (!rule_holds("compare-what-the-log-has")) return;
+    if (page.level == 1) {
+      logged_blocks = logged.within(page.first, page.first + kSumsInPage);
+    } else {
+      logged_children = children_reached(page, logged);
+    }
+  };
+  const Sum root = volume_.sums().visit_changes(visit_newer, visit_logged);
   covers.emplace_back(page, [&](const Extent& rest) {
     return part_of(page.volume, volume_.bad_runs(rest.offset / kBlockBytes, 1), false);
   });
@@ -174,6 +228,10 @@ Status TreeDigests::fill(DigestPage& page) {
   // Later checkpoints may have reused the slots of that root.
   const bool has_gap = node->entry == kSumLost || (gaps_ != gaps_before && pages_left_ > 0);
   if (has_gap && volume_.sums().root() != root) return fill(page);
+  for (const auto& [first, end, sum] : logged_blocks) {
+    std::fill_n(&page.children[first - page.first], end - first, digest_of_run(sum));
+  }
+  TRY(work_out(page, logged_children));
   TRY(find_holes(page));
   // An adopted checksum is of what was just read, so a comparison that follows the scrub need not
   // read again.

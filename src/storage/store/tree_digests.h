@@ -2,7 +2,8 @@
 //
 // Those of the tree's pages are remembered in a file beside it. Each record there vouches for
 // itself, and for the entry that it was worked out from. So the file is never synced, and whatever
-// is missing, old or damaged in it is worked out again from the tree.
+// is missing, old or damaged in it is worked out again from the tree. A page that the log of
+// checksums changes is worked out each time.
 #pragma once
 
 #include "store/digest.h"
@@ -22,6 +23,8 @@ class TreeDigests {
 
   // Starts reading what fill() needs first.
   void prefetch(const DigestPage& page);
+  // And what it needs next, for at most so many leaves. Gives how many.
+  std::int64_t prefetch_logged(const DigestPage& page, std::int64_t most);
   // Once no pages are left, children above the leaves that are not remembered stay unknown.
   Status fill(DigestPage& page);
   // Brings the file up to date with `root`, if the pages last.
@@ -39,6 +42,8 @@ class TreeDigests {
   Status digest_children(const Node& node, std::span<Sum> out);
   Result<Sum> digest_page(const Node& node);
   Status find_holes(DigestPage& page);
+  std::optional<std::vector<SumRun>> logged_leaves(const DigestPage& page, std::int64_t most);
+  Status work_out(DigestPage& page, const std::bitset<kSumsInPage>& logged);
   env::File* file();
 
   env::Disk& disk_;

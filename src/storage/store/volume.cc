@@ -56,6 +56,7 @@ Volume::Volume(const env::Clock& clock, Parts parts)
       sums_file_(std::move(parts.sums_file)),
       spare_sums_file_(std::move(parts.spare_sums_file)),
       sums_(clock, sums_file_, spare_sums_file_, std::move(parts.cache), Sum{parts.record.root()},
+            std::move(parts.logged),
             {std::bind_front(&Volume::read_raw, this),
              [this] {
                ++tally_->found;
@@ -102,6 +103,7 @@ void Volume::note_news() {
 }
 
 void Volume::doubt_files() {
+  are_files_doubted_ = true;
   is_unsynced_ = true;
   note_news();
 }
@@ -443,10 +445,11 @@ Result<std::optional<env::Range>> Volume::next_data(env::Range range) {
 // Those that it covers whole are replaced whole.
 Status Volume::heal_leaves_under(env::Range range) {
   const std::uint64_t first = range.offset / kBlockBytes;
-  const std::uint64_t last = (range.offset + range.length - 1) / kBlockBytes;
-  TRY(sums_.run_at(first, first + 1));
-  if (last / kSumsInPage != first / kSumsInPage) TRY(sums_.run_at(last, last + 1));
-  return {};
+  const std::uint64_t end = blocks_to_hold(range.offset + range.length);
+  const std::uint64_t last_leaf = (end - 1) / kSumsInPage * kSumsInPage;
+  if (last_leaf <= first) return sums_.heal_leaf_of({first, end});
+  TRY(sums_.heal_leaf_of({first, (first / kSumsInPage + 1) * kSumsInPage}));
+  return sums_.heal_leaf_of({last_leaf, end});
 }
 
 Result<bool> Volume::keep_out_of_place(std::uint64_t block, ByteView data) {
@@ -706,9 +709,10 @@ std::optional<Volume::Frozen> Volume::freeze() {
   // The record first: it must not claim progress whose checksums come later.
   const bool had_news = has_news_.exchange(false);
   Frozen frozen{record()};
-  frozen.has_sums = sums_.freeze();
+  const bool has_sums = sums_.freeze();
+  frozen.are_files_doubted = are_files_doubted_.exchange(false);
   frozen.is_file_unsynced = is_unsynced_.exchange(false);
-  if (!had_news && !frozen.has_sums && !frozen.is_file_unsynced) return std::nullopt;
+  if (!had_news && !has_sums && !frozen.is_file_unsynced) return std::nullopt;
   return frozen;
 }
 

@@ -57,6 +57,7 @@ class Volume {
     CutShort cut_short;
     Unplaced unplaced;
     std::uint64_t store_id = 0;
+    SumRuns logged;
   };
   // How a read takes a block that cannot be read. Below a page of checksums that is in doubt it
   // fails, since a mark would outlast the doubt, except with kIsToBeMended.
@@ -153,7 +154,7 @@ class Volume {
   struct Frozen {
     pb::Checksums record;
     bool is_file_unsynced = false;
-    bool has_sums = false;
+    bool are_files_doubted = false;
   };
   std::optional<Frozen> freeze();
 
@@ -196,6 +197,7 @@ class Volume {
   Unplaced unplaced_;      // Under `changing_`.
   std::mutex measuring_;   // Nobody sees the length restored before the loss is noted.
   std::atomic<bool> is_unsynced_ = false;
+  std::atomic<bool> are_files_doubted_ = false;
   std::atomic<std::uint64_t> dirty_bytes_ = 0;  // Since writeback was last started.
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> is_suspect_ = false;

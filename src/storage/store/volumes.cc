@@ -13,6 +13,7 @@ namespace {
 
 // These two bound memory, and what a start has to read.
 constexpr std::uint64_t kMostWaitingSums = 1U << 18;
+constexpr std::uint64_t kMostWaitingSumsToMerge = 1U << 15;  // And this a checkpoint's work.
 constexpr std::uint64_t kMostIntentBytes = 64 * kMiB;
 constexpr std::uint64_t kMendBatchBytes = 16 * kMiB;  // The device idles between batches.
 constexpr int kPlansBeforeABlockIsBad = 20;           // A read that fails may only be passing.
@@ -155,6 +156,10 @@ Status Volumes::fill_digests(std::vector<DigestPage>& pages) {
     }
     of(page).prefetch(page);
   }
+  std::int64_t leaves_left = pages_left;
+  for (const DigestPage& page : pages) {
+    if (leaves_left > 0) leaves_left -= of(page).prefetch_logged(page, leaves_left);
+  }
   std::size_t filled = 0;
   for (; filled < pages.size() && pages_left > 0; ++filled)
     TRY(of(pages[filled]).fill(pages[filled]));
@@ -243,12 +248,13 @@ Status Volumes::sync() {
 void Volumes::measure_fullness() {
   std::uint64_t runs = 0;
   for (const auto& [id, volume] : table()) runs += volume->sums().unfrozen_runs();
-  fullness_ = std::max(static_cast<double>(runs) / kMostWaitingSums,
+  const std::uint64_t most = keeper_->is_full() ? kMostWaitingSumsToMerge : kMostWaitingSums;
+  fullness_ = std::max(static_cast<double>(runs) / static_cast<double>(most),
                        static_cast<double>(intent_bytes_) / kMostIntentBytes);
 }
 
 Volumes::Snapshot Volumes::take_snapshot(const pb::IntentPlace& durable) {
-  Snapshot snapshot{.intents = intents_.turn(durable)};
+  Snapshot snapshot{.keeper = keeper_, .intents = intents_.turn(durable)};
   intent_bytes_ = 0;
   fullness_ = 0;
   tally_->has_news = false;
@@ -259,38 +265,17 @@ Volumes::Snapshot Volumes::take_snapshot(const pb::IntentPlace& durable) {
 }
 
 Status Volumes::make_durable(Snapshot& snapshot, bool is_hurried) {
-  if (!is_hurried) {
-    for (const auto& [volume, frozen] : snapshot.changed) volume->write_back(false);
-  }
-  for (const auto& [volume, frozen] : snapshot.changed) {
-    if (!frozen.is_file_unsynced) continue;
-    TRY(as_final(volume->check_length()));
-    if (!is_hurried) volume->file().start_writeback();  // Of what has been applied since.
-    TRY(as_final(volume->file().sync()));
-  }
-  for (auto& [volume, frozen] : snapshot.changed) {
-    const auto root = volume->sums().write_frozen();
-    if (!root) return as_passing(std::unexpected(root.error()));
-    frozen.record.set_root(root->bits);
-    if (is_hurried) continue;
-    volume->sums_file().start_writeback();
-    if (KeptFile* spare = volume->spare_sums_file()) spare->start_writeback();
-  }
-  for (const auto& [volume, frozen] : snapshot.changed) {
-    if (frozen.has_sums || frozen.is_file_unsynced) TRY(as_final(volume->sums().sync()));
-    KeptFile* spare = volume->spare_sums_file();
-    if (frozen.has_sums && spare != nullptr) std::ignore = spare->sync();
-  }
-  for (const auto& [volume, frozen] : snapshot.changed) {
-    volume->sums().take_root(Sum{frozen.record.root()});
-  }
+  auto place = snapshot.keeper->make_durable(snapshot.changed, is_hurried);
+  TRY(place);
+  snapshot.sum_log = std::move(*place);
   return {};
 }
 
 void Volumes::describe(const Snapshot& snapshot, pb::Superblock& superblock) {
   *superblock.mutable_intents() = snapshot.intents;
+  *superblock.mutable_sum_log() = snapshot.sum_log;
   std::map<std::uint64_t, const pb::Checksums*> records;
-  for (const auto& [volume, frozen] : snapshot.changed) records[volume->serial()] = &frozen.record;
+  for (const auto& part : snapshot.changed) records[part.volume->serial()] = &part.frozen.record;
   for (pb::Volume& listed : *superblock.mutable_volumes()) {
     const auto record = records.find(listed.checksums().serial());
     if (record != records.end()) *listed.mutable_checksums() = *record->second;

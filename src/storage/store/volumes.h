@@ -10,6 +10,7 @@
 
 #include "store/image.h"
 #include "store/store.h"
+#include "store/sum_keeper.h"
 #include "store/write_plan.h"
 
 namespace tidemark::store {
@@ -37,8 +38,10 @@ class Volumes final : public Image {
   };
   // What one checkpoint takes over.
   struct Snapshot {
-    std::vector<std::pair<std::shared_ptr<Volume>, Volume::Frozen>> changed;
+    std::shared_ptr<SumKeeper> keeper;
+    std::vector<SumKeeper::Part> changed;
     pb::IntentPlace intents;
+    pb::SumLogPlace sum_log;
   };
 
   // Opens, creates or grows each file, durably, settles what a crash left, and replaces the
@@ -86,6 +89,7 @@ class Volumes final : public Image {
   // On the applier's worker, before a snapshot: what a crash left of its intents must be written.
   Status write_pieces();
   bool has_news() const { return tally_->has_news; }
+  const SumKeeper& keeper() const { return *keeper_; }
   // How near the checksums that wait in memory are to their bound. At 1, apply nothing more.
   double fullness() const { return fullness_; }
   // On the applier's worker.
@@ -106,6 +110,8 @@ class Volumes final : public Image {
   const std::string folder_;
   std::shared_ptr<SumPageCache> cache_ = std::make_shared<SumPageCache>();
   std::shared_ptr<BlockTally> tally_ = std::make_shared<BlockTally>();
+  std::shared_ptr<SumKeeper> keeper_;
+  std::map<std::uint64_t, SumRuns> logged_;  // By serial, while the store opens.
   std::uint64_t store_id_ = 0;
   std::atomic<std::uint64_t> last_serial_ = 0;
   std::atomic<double> fullness_ = 0;

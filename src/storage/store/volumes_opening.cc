@@ -117,14 +117,14 @@ Status store_sample(const std::shared_ptr<Volume>& volume) {
   TRY(RollCall::adopt_sample(*volume));
   const auto frozen = volume->freeze();
   if (!frozen) return {};
-  Volumes::Snapshot snapshot{.changed = {{volume, *frozen}}};
-  const Status stored = Volumes::make_durable(snapshot, true);
+  SumKeeper::Part part{volume, *frozen};
+  const Status stored = SumKeeper::make_durable_in_tree(part);
   if (!stored && stored.error().code == ENOSPC) {
     volume->doubt_files();  // It is left to the first checkpoint.
     return {};
   }
   TRY(stored);
-  volume->edit_record([&](pb::Checksums& record) { record = snapshot.changed[0].second.record; });
+  volume->edit_record([&](pb::Checksums& record) { record = part.frozen.record; });
   return {};
 }
 
@@ -184,11 +184,13 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
       env.disk, fmt::format("{}/{}", sums_folder(options.folder), unplaced_name(record.serial())));
   TRY(unplaced);
   const CutShort cut_short(env.disk, options.folder, spec.name);
+  auto logged = logged_.extract(record.serial());
   entry.volume = std::make_shared<Volume>(
       env.clock, Volume::Parts{volume_id(spec.name), spec.name, spec.size, *file, *sums_file,
                                spare_sums_file.value_or(nullptr), record, cache_, tally_,
                                std::make_shared<Strangers>(env.disk, options.folder, spec.name),
-                               cut_short, std::move(*unplaced), store_id_});
+                               cut_short, std::move(*unplaced), store_id_,
+                               logged ? std::move(logged.mapped()) : SumRuns()});
 
   const auto found = roll_call.check(spec, path, *entry.volume);
   TRY(found);
@@ -288,6 +290,7 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
                                                IntentLog::Unreadable unreadable) {
   const std::string folder = sums_folder(options.folder);
   std::set<std::string> listed{"intents-0", "intents-1"};
+  for (const std::string& name : SumLog::file_names()) listed.insert(name);
   for (const pb::Volume& volume : superblock.volumes()) {
     listed.insert(std::to_string(volume.checksums().serial()));
     listed.insert(spare_name(volume.checksums().serial()));
@@ -308,8 +311,21 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
   TRY(log);
   const auto intents = decode_intents(*log);
   TRY(intents);
+  volumes->keeper_ = std::make_shared<SumKeeper>(env, folder, superblock.journal_size());
+  auto found = volumes->keeper_->recover(superblock.sum_log());
+  TRY(found);
+  volumes->logged_ = std::move(found->logged);
+  volumes->tally_->found += found->mended_pages;
+  volumes->tally_->mended += found->mended_pages;
   const auto opened = volumes->open_more(env, options, superblock, *intents);
   TRY(opened);
+  volumes->logged_.clear();
+  for (const auto& [volume, listing] : opened->entries) {
+    if (!found->has_lost || volume->sums().logged().empty()) continue;
+    env.log.warn("volume {} has lost its log of checksums, and must come from another copy",
+                 volume->name());
+    volume->suspect();
+  }
   volumes->become(*opened, superblock);
   TRY(volumes->recover(*intents));
   for (const auto& [id, volume] : volumes->table()) {

@@ -55,11 +55,12 @@ WritePlan::WritePlan(std::shared_ptr<Volume> volume, std::span<const Change> cha
   blocks.reserve(parts_.size());
   for (const auto& [block, parts] : parts_) blocks.push_back({block, block + 1});
   volume_->prefetch(blocks);
-  // complete() needs these, and so does the next checkpoint.
+  // complete() needs these.
   blocks.clear();
   for (const BlockWrite& write : writes_) {
     const std::uint64_t first = write.range.offset / kBlockBytes;
-    blocks.push_back({first, first + 1});
+    const std::uint64_t end = blocks_to_hold(write.range.offset + write.range.length);
+    blocks.push_back({first, std::min(end, (first / kSumsInPage + 1) * kSumsInPage)});
   }
   volume_->sums().prefetch(blocks);
 }

@@ -174,6 +174,37 @@ TEST(Comparer, EqualContentHasEqualDigestsHoweverItGotThere) {
   EXPECT_EQ(pair.steps, 1);
 }
 
+// compare-what-the-log-has
+TEST(Comparer, ChecksumsInTheLogCountLikeThoseInTheTree) {
+  for (const std::uint64_t places : {200, 3000}) {  // More than one answer works out.
+    Pair pair(2 * kTiB);
+    const auto scatter = [&](Holder& holder) {
+      holder.start();
+      for (std::uint64_t place = 0; place < places; ++place) {
+        holder.write(place * 77 * kLeaf, pattern(place, kBlock));
+      }
+      holder.drain();
+    };
+    scatter(pair.theirs);
+    ASSERT_TRUE(
+        pair.world.run_until([&] { return pair.theirs.store->slowing().logged_runs == 0; }));
+    scatter(pair.ours);
+    EXPECT_THAT(pair.differences(), IsEmpty());
+    EXPECT_TRUE(places > 200 || pair.steps == 1) << pair.steps;
+
+    std::vector<Extent> changed;
+    for (std::uint64_t place = 0; place < places; place += 2) {
+      changed.push_back({kData, place * 77 * kLeaf + place % 4 * kBlock, kBlock});
+      pair.theirs.write(changed.back().offset, pattern(places, kBlock));
+    }
+    pair.theirs.drain();
+    EXPECT_EQ(pair.differences(), changed);
+    EXPECT_EQ(pair.read_bytes(), 0);
+    EXPECT_GT(pair.ours.store->slowing().logged_runs, places / 2);
+    EXPECT_GT(pair.theirs.store->slowing().logged_runs, places / 8);
+  }
+}
+
 // unknown-equals-nothing
 TEST(Comparer, ReadsWhatHasNoChecksumYetButNoHoles) {
   Pair pair(kTiB);
