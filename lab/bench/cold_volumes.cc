@@ -50,15 +50,19 @@ Status set_read_time(const lab::Layout& layout, Nanos time) {
 }  // namespace
 
 // Files come and go meanwhile, so errors mean nothing.
-void evict_volumes(const lab::Layout& layout, const lab::Member& node) {
-  const fs::path shards = layout.data_of(node) / "shards";
+void evict_below(const lab::Path& top, int folders) {
   std::error_code error;
-  for (fs::recursive_directory_iterator entry(shards, error), end; !error && entry != end;
+  for (fs::recursive_directory_iterator entry(top, error), end; !error && entry != end;
        entry.increment(error)) {
-    if (entry.depth() < 2) continue;  // The journal and the superblock, which are not large.
+    if (entry.depth() < folders) continue;
     const os::Descriptor file(::open(entry->path().c_str(), O_RDONLY | O_CLOEXEC));
     if (file.is_open()) ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
   }
+}
+
+// Not the journal and the superblock, which are not large.
+void evict_volumes(const lab::Layout& layout, const lab::Member& node) {
+  evict_below(layout.data_of(node) / "shards", 2);
 }
 
 Status fragment_volumes(const lab::Layout& layout, std::uint64_t bytes) {

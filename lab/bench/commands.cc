@@ -10,6 +10,7 @@ void add_commands(CLI::App& app) {
   bench.require_subcommand(1);
   add_rows(bench);
   add_ceilings(bench);
+  add_cold(bench);
   add_steady(bench);
   add_burst(bench);
   add_resync(bench);

@@ -89,7 +89,7 @@ Result<Figures> with_tidemark(const Setup& setup, const Measure& measure) {
     const lab::Layout& layout = rig.lab().layout();
     const auto volumes = rig.exports();
     TRY(volumes);
-    Metered metered{.disk = layout.data_of(layout.nodes_of(lab::Site::kEast).front())};
+    Metered metered{.disk = layout.data_of(layout.nodes_of(setup.disk_site).front())};
     for (const lab::Member& member : layout.active()) {
       if (!member.is_node()) continue;
       const auto node = rig.lab().process_of(member);

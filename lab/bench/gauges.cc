@@ -29,6 +29,7 @@ void add_node(Reading& reading, const nlohmann::json& node) {
                                         number(shard.at("wire_bytes"))};
     reading.saved_bytes += number(shard.at("saved_bytes"));
     reading.staged_bytes += number(shard.at("staged_bytes"));
+    reading.logged_checksums += number(shard.value("logged_checksums", nlohmann::json(0)));
     if (!shard.value("exposure", "").empty()) ++reading.exposed_shards;
   }
   if (!node.contains("cuts")) return;

@@ -31,6 +31,7 @@ struct Reading {
   double backlog_bytes = 0;
   double saved_bytes = 0;
   double staged_bytes = 0;
+  double logged_checksums = 0;
   int exposed_shards = 0;  // Those that a source does not mirror.
   double link_bytes = 0;   // All that has reached the west, packet headers too.
   DiskReads disk_reads;

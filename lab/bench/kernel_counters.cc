@@ -40,7 +40,8 @@ std::optional<DeviceCounters> device_counters(const lab::Path& path) {
   return DeviceCounters{.is_loop = major(status.st_dev) == LOOP_MAJOR,
                         .reads = field(0),
                         .read_bytes = field(2) * kSectorBytes,
-                        .written_bytes = field(6) * kSectorBytes,
+                        .writes = field(4),
+.written_bytes = field(6) * kSectorBytes,
                         .flushes = field(15)};
 }
 

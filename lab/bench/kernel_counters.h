@@ -18,6 +18,7 @@ struct DeviceCounters {
   bool is_loop;
   double reads;
   double read_bytes;
+  double writes;
   double written_bytes;
   double flushes;
 };

@@ -43,13 +43,13 @@ CorePlan::CorePlan(const Cores& all, const lab::Options& lab)
   services = take(share);
 }
 
-Result<lab::Lab> start_apart(const lab::Path& memory, const lab::Path& disk,
+Result<lab::Lab> start_apart(const lab::Path& memory, const lab::Path& disk, lab::Site site,
                              const lab::Options& options, const CorePlan& plan) {
   const OnCores services(plan.services);
   auto lab = lab::Lab::create(memory, options);
   TRY(lab);
   const lab::Layout& layout = lab->layout();
-  const lab::Path measured = layout.data_of(layout.nodes_of(lab::Site::kEast).front());
+  const lab::Path measured = layout.data_of(layout.nodes_of(site).front());
   if (!exists(measured)) create_directory_symlink(disk, measured);  // Or it has a disk of its own.
   lab::Members nodes;
   lab::Members etcd;

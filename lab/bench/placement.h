@@ -34,8 +34,8 @@ struct CorePlan {
   bool is_shared;
 };
 
-// The lab lives in `memory`, and only the first host's files in `disk`.
-Result<lab::Lab> start_apart(const lab::Path& memory, const lab::Path& disk,
+// The lab lives in `memory`, and only the files of the first node of `site` in `disk`.
+Result<lab::Lab> start_apart(const lab::Path& memory, const lab::Path& disk, lab::Site site,
                              const lab::Options& options, const CorePlan& plan);
 
 }  // namespace tidemark::bench

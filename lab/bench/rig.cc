@@ -36,7 +36,7 @@ Status in_lab(const Setup& setup, const std::function<Status(Result<lab::Lab>)>&
   const OnCores load(plan.load);
   return lab::in_scratch_folder("host", [&](const lab::Path& disk) {
     const auto apart = [&](const lab::Path& memory) {
-      return work(start_apart(memory, disk, setup.lab, plan));
+      return work(start_apart(memory, disk, setup.disk_site, setup.lab, plan));
     };
     return lab::in_scratch_folder("bench", apart, kMemory);
   });

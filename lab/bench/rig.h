@@ -24,6 +24,7 @@ struct Setup {
   Coldness volumes;
   double databases_per_host = 2;  // Unless `lab` says how many there are.
   Placement placement = Placement::kTogether;
+  lab::Site disk_site = lab::Site::kEast;  // With kOneHost: whose first node is under TMPDIR.
   std::vector<std::string> servers;  // For a contest.
   bool fits_few_cores = false;
 

@@ -10,6 +10,7 @@ namespace tidemark::bench {
 
 void add_rows(CLI::App& bench);
 void add_ceilings(CLI::App& bench);
+void add_cold(CLI::App& bench);
 void add_steady(CLI::App& bench);
 void add_burst(CLI::App& bench);
 void add_resync(CLI::App& bench);

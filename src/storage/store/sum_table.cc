@@ -235,9 +235,11 @@ void SumTable::commit(Sum root, const SumRuns& ranges) {
     }
   }
   const std::vector<SumRun> kept = frozen_.outside(ranges);
-  for (const auto some : kept | std::views::chunk(kRunsUnderLock)) {
+  for (std::size_t at = 0; at < kept.size(); at += kRunsUnderLock) {
     const std::scoped_lock lock(mutex_);
-    for (const SumRun& run : some) logged_.set(run);
+    for (const SumRun& run : std::span(kept).subspan(at) | std::views::take(kRunsUnderLock)) {
+      logged_.set(run);
+    }
   }
   SumRuns written;
   const std::scoped_lock lock(mutex_);
