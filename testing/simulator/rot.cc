@@ -13,6 +13,7 @@ struct Victim {
   std::string volume;
   std::string volume_path;
   std::string sums_path;
+  std::string log_path;  // One twin. The other must do.
 };
 
 // Only a volume that has its checksums: before that, nothing can tell what it should hold.
@@ -26,7 +27,8 @@ std::optional<Victim> any_victim(Mayhem& m) {
     for (const store::pb::Volume& volume : superblock->volumes()) {
       if (volume.checksums().has_unknown()) continue;
       victims.push_back({node, volume.name(), folder + "/volumes/" + volume.name(),
-                         fmt::format("{}/checksums/{}", folder, volume.checksums().serial())});
+                         fmt::format("{}/checksums/{}", folder, volume.checksums().serial()),
+ fmt::format("{}/checksums/log-{}a", folder, superblock->sum_log().generation() % 2)});
     }
   }
   if (victims.empty()) return std::nullopt;
@@ -64,6 +66,7 @@ void rot_volume(Mayhem& m) {
   const std::string& path = m.random.chance(0.8) ? victim->volume_path : victim->sums_path;
   m.say(victim->node + path);
   fake::Disk& disk = m.cluster.machine(victim->node).disk();
+  disk.flip_random_bit(victim->log_path);
   const Bytes before = content_of(disk, path);
   for (int flips = m.random.one_of({1, 1, 20}); flips > 0; --flips) {
     if (!disk.flip_random_bit(path)) return;

@@ -58,6 +58,14 @@ def test_ceilings_fill_every_cell() -> None:
         assert len(rates) == 18 and min(rates) > 0 and server["image"] == "passed"
 
 
+@pytest.mark.parametrize("standby", [False, True])
+def test_cold_rows_end_in_a_checked_image(standby: bool) -> None:
+    report = json.loads(bench("cold", json=True, standby=standby, places=2800, rates="1000",
+                              duration="1s", volume_size="64MiB", journal_size="16MiB"))
+    for server in report["servers"].values():
+        assert server["at_1000"]["pages_per_second"] > 0 and server["image"] == "passed"
+
+
 def test_bulk_rows_end_in_a_checked_image() -> None:
     report = json.loads(bench("bulk", json=True, volume_size="16MiB", journal_size="4MiB",
                               pages=200, disk="1ms"))
