@@ -9,6 +9,9 @@
 namespace tidemark::nbd {
 namespace {
 
+constexpr std::uint64_t kFirstReach = 32 * kKiB;  // Of a look for one run.
+constexpr std::uint64_t kReachFactor = 64;
+
 std::unexpected<Error> refuse(int code, const char* message) {
   return std::unexpected(Error{message, code});
 }
@@ -64,6 +67,22 @@ void put_error(Outbox& outbox, const Terms& terms, const Request& request, const
   put_chunk(outbox, request, true, Chunk::kError, message.size(), code,
             static_cast<std::uint16_t>(message.size()));
   outbox.append(message);
+}
+
+// qemu asks about all that is left of a volume, again for each run. So look no further than needed.
+void ask_first_run(const std::shared_ptr<Export>& volume, const Request& request,
+                   std::uint64_t reach, Callback<Result<std::vector<Run>>> done) {
+  reach = std::min<std::uint64_t>(reach, request.length);
+  volume->block_status(
+      request.offset, reach,
+      [weak = std::weak_ptr(volume), request, reach,
+       done = std::move(done)](Result<std::vector<Run>> runs) mutable {
+        const bool may_go_on =
+            runs && !runs->empty() && runs->front().length == reach && reach < request.length;
+        const std::shared_ptr<Export> open = may_go_on ? weak.lock() : nullptr;
+        open ? ask_first_run(open, request, reach * kReachFactor, std::move(done))
+             : done(std::move(runs));
+      });
 }
 
 }  // namespace
@@ -127,7 +146,9 @@ void ask_block_status(const Request& request, const Terms& terms,
                    });
   };
   if (!terms.allocation) return add_bitmap({});
-  terms.volume->block_status(request.offset, request.length, std::move(add_bitmap));
+  ask_first_run(terms.volume, request,
+                request.has(command_flag::kRequestOne) ? kFirstReach : request.length,
+                std::move(add_bitmap));
 }
 
 void begin_next_reply(Outbox& outbox, const Terms& terms) {

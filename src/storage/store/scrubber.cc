@@ -8,7 +8,6 @@ namespace {
 constexpr Nanos kWatchInterval = 1s;
 constexpr Nanos kRestBetweenPasses = 24h;
 constexpr Nanos kPauseAfterFailure = 5s;
-constexpr std::size_t kMostUnwrittenSums = 1U << 20;
 constexpr std::uint64_t kStepBlocks = 256;
 constexpr std::uint64_t kAheadBytes = 24 * kMiB;
 constexpr Nanos kPauseForCheckpoint = 50ms;
@@ -67,6 +66,13 @@ Status look_at(Volume& volume) {
   Bytes content(kBlockBytes, '\0');
   TRY(volume.read_blocks(record.watched_block(), content));
   return {};
+}
+
+// A first pass need not read what the first copy has read, or clients have written, since it began.
+bool is_fresh(Volume& volume, std::uint64_t first, std::uint64_t end) {
+  if (!volume.record().has_unknown() || volume.is_in_doubt()) return false;
+  std::vector<Sum> sums(end - first);
+  return volume.sums().get(first, sums) && std::ranges::all_of(sums, &Sum::has_checksum);
 }
 
 // Gives how many bytes of data there were.
@@ -145,6 +151,7 @@ std::shared_ptr<Volume> Scrubber::choose() {
     if (failed_.contains(volume->serial())) continue;
     const pb::Checksums record = volume->record();
     if (record.has_unknown() && volume->is_adopted() && hooks_.awaits_unjudged_replay()) continue;
+    if (record.has_unknown()) volume->adopt_while_copied();
     const Nanos age = age_of(record, env_.clock.wall());
     if (hurried_.contains(volume->serial())) {
       turns[id] = volume;
@@ -200,7 +207,7 @@ Result<Scrubber::Step> Scrubber::take_step(Volume& volume, bool has_replayed, bo
                                            Nanos now) {
   const std::uint64_t blocks = blocks_to_hold(volume.size());
   const std::uint64_t first = std::min(volume.record().scrub_next(), blocks);
-  if (volume.record().has_unknown() && volume.sums().unwritten_runs() > kMostUnwrittenSums) {
+  if (volume.record().has_unknown() && volume.has_adopted_too_much()) {
     return Step{.awaits_checkpoint = true};
   }
   Step step;
@@ -213,7 +220,8 @@ Result<Scrubber::Step> Scrubber::take_step(Volume& volume, bool has_replayed, bo
     if (end == first) {
       // Within one leaf of checksums, so that each leaf is healed.
       end = std::min((first / kStepBlocks + 1) * kStepBlocks, blocks);
-      const auto bytes = check(volume, first, end, has_replayed, is_read_ahead);
+      const Result<std::uint64_t> bytes =
+          !is_read_ahead && is_fresh(volume, first, end) ? 0 : check(volume, first, end, has_replayed, is_read_ahead);
       TRY(bytes);
       step.read_bytes = *bytes;
     }

@@ -1,5 +1,6 @@
 // Reads every volume within kScrubPeriod, to find bad blocks while another copy still has them, and
 // gives checksums to blocks that have none: as fast as the disk allows while nothing is written.
+// A first copy gives them to what it reads, which the scrub then passes over.
 // Also watches for a file that changes under the store. Loop thread only.
 #pragma once
 

@@ -10,6 +10,8 @@ namespace tidemark::store {
 namespace {
 
 constexpr std::size_t kMostBadRuns = 16384;
+constexpr std::size_t kMostUnwrittenSums = 1U << 20;
+constexpr std::uint64_t kLeastCopiedBytes = 32 * kKiB;
 constexpr std::uint64_t kLargestCachePiece = 2 * kMiB;
 constexpr std::uint64_t kLongestDataRun = 2 * kSumsInPage;  // In blocks, to bound next_data().
 
@@ -367,6 +369,11 @@ Status Volume::read(std::uint64_t offset, std::span<char> out, OnBad on_bad) {
               kBadBlock});
   }
   if (bad != all->end()) TRY(check_readable());
+  if (on_bad == OnBad::kMark && adopts_while_copied_ && out.size() >= kLeastCopiedBytes &&
+      bad == all->end() && std::ranges::count(*all, BlockState::kUnknown, &BlockFacts::state) != 0 &&
+      !has_adopted_too_much()) {
+    std::ignore = adopt(offset / kBlockBytes, blocks_to_hold(offset + out.size()), false);
+  }
   aligned.deliver();
   return {};
 }
@@ -660,6 +667,8 @@ Result<bool> Volume::put_back(std::uint64_t block, ByteView data) {
   if (!find_mark(id_, block * kBlockBytes, data)) unlist(block, block + 1);
   return true;
 }
+
+bool Volume::has_adopted_too_much() { return sums_.unwritten_runs() > kMostUnwrittenSums; }
 
 Status Volume::adopt(std::uint64_t first, std::uint64_t end, bool also_unsettled) {
   const std::scoped_lock lock(changing_);

@@ -139,6 +139,10 @@ class Volume {
   Result<bool> put_back(std::uint64_t block, ByteView data);
   // Gives checksums to those of the blocks that have none.
   Status adopt(std::uint64_t first, std::uint64_t end, bool also_unsettled);
+  // From now on a long read that takes marks, as a first copy's does, adopts what it has read.
+  void adopt_while_copied() { adopts_while_copied_ = true; }
+  // More checksums would take too much memory, until a checkpoint.
+  bool has_adopted_too_much();
   // Checks or adopts the blocks from `first` on that lie in a hole, or lists those whose checksums
   // are lost. Gives their end.
   Result<std::uint64_t> pass_without_reading(std::uint64_t first, std::uint64_t end);
@@ -203,6 +207,7 @@ class Volume {
   std::atomic<bool> is_suspect_ = false;
   std::atomic<bool> is_doubted_ = false;
   std::atomic<bool> has_left_ = false;
+  std::atomic<bool> adopts_while_copied_ = false;
 
   mutable std::mutex mutex_;  // For the rest. Never held while blocking.
   pb::Checksums record_;

@@ -50,6 +50,30 @@ class NbdSession : public testing::Test {
   bool is_tcp_ = false;
 };
 
+TEST(NbdRequest, ARequestForOneRunLooksLittleFurtherThanItGoes) {
+  struct Watched : MemoryExport {
+    using MemoryExport::MemoryExport;
+    void block_status(std::uint64_t offset, std::uint64_t length,
+                      Callback<Result<std::vector<Run>>> done) override {
+      looked += length;
+      MemoryExport::block_status(offset, length, std::move(done));
+    }
+    std::uint64_t looked = 0;
+  };
+  const auto volume = std::make_shared<Watched>(kSize);
+  volume->content[4 * kKiB] = 'x';
+  const auto first_run = [&](std::uint32_t offset) {
+    std::uint64_t length = 0;
+    ask_block_status({command_flag::kRequestOne, kBlockStatus, 0, offset, kSize - offset},
+                     {.volume = volume, .allocation = true},
+                     [&](Result<BlockStatus> found) { length = found->allocation.at(0).length; });
+    return length;
+  };
+  EXPECT_EQ(first_run(0), 4 * kKiB);
+  EXPECT_LE(volume->looked, 64 * kKiB);
+  EXPECT_EQ(first_run(8 * kKiB), kSize - 8 * kKiB);
+}
+
 TEST_F(NbdSession, RefusedOptionsLeaveTheHandshakeOpen) {
   FakeLink& link = connect("");
   EXPECT_EQ(first_reply(link.exchange(option(Option{5}))), OptionReply::kUnsupported);

@@ -376,6 +376,29 @@ TEST_F(Checksums, AnAdoptedVolumeIsUnknownAndNeverBecomesKnownByBeingRead) {
   EXPECT_EQ(facts(first + 2).state, kKnown);
 }
 
+TEST_F(Checksums, WhatAFirstCopyHasReadIsNotReadAgainByTheScrub) {
+  content_ = pattern(2, 8 * kMiB);
+  adopt(8 * kMiB, 0);
+  const auto write_for = [&](Nanos time) {
+    for (const Nanos end = world.now() + time; world.now() < end; world.run_for(1ms)) {
+      store->set_apply_limit(write(kLog, 0, "busy"));
+    }
+  };
+  ASSERT_TRUE(wait_until([&] { return store->blocks().counts().scrubbed_bytes > 0; }));
+  write_for(1ms);
+  for (std::uint64_t at = 0; at < content_.size(); at += kMiB) {
+    await<Bytes>([&](auto done) { store->read({kData, at, kMiB}, done, OnBad::kMark); });
+  }
+  EXPECT_EQ(facts(2000).state, kAdopted);
+  write_for(3s);
+  EXPECT_EQ(store->blocks().counts().unknown_bytes, 0);
+  EXPECT_LT(store->blocks().counts().scrubbed_bytes, 5 * kMiB);
+  cut_power();
+  disk.flip_bit(kFile, 2000 * kBlock);
+  restart();
+  EXPECT_TRUE(fails(2000 * kBlock));
+}
+
 TEST_F(Checksums, BlocksThatWereLostBeforeTheyHadChecksumsAreNotAdopted) {
   adopt(8 * kMiB, 0);
   machine.kill();
