@@ -1,4 +1,5 @@
-// cold: scattered pages on large volumes that the page cache does not hold, at a source or a standby.
+// cold: scattered pages on large volumes that the page cache does not hold, at a source or a
+// standby.
 #include <condition_variable>
 
 #include "bench/cold_pages.h"
@@ -140,7 +141,8 @@ Result<Figures> compare(Setup setup, const Plan& plan) {
   std::vector<std::string> settings{"replication.target_copies=1"};
   if (plan.is_standby && plan.has_history) {
     // A point comes before the load is back at a place, so each old page is saved.
-    settings.insert(settings.end(), {"history.window=1h", "history.interval=8s", "history.size=4GiB"});
+    settings.insert(settings.end(),
+                    {"history.window=1h", "history.interval=8s", "history.size=4GiB"});
   }
   setup.lab.settings.insert(setup.lab.settings.begin(), settings.begin(), settings.end());
   const auto servers = run_contest(
@@ -156,10 +158,9 @@ Result<Figures> compare(Setup setup, const Plan& plan) {
 
 std::string in_words(const Figures& report) {
   const Figures& method = report.at("method");
-  return fmt::format("A {} with {} places on volumes of {}; {}.\n{}",
-                     method.value("measured", ""), method.value("places", 0),
-                     method.value("volume_size", ""), conditions_text(method),
-                     to_text(report.at("servers")));
+  return fmt::format("A {} with {} places on volumes of {}; {}.\n{}", method.value("measured", ""),
+                     method.value("places", 0), method.value("volume_size", ""),
+                     conditions_text(method), to_text(report.at("servers")));
 }
 
 }  // namespace

@@ -63,8 +63,8 @@ Status ColdPages::send(std::uint64_t number, bool is_read, Nanos due) {
   const std::uint64_t slots = volume_bytes_ / kPageBytes / each;
   const std::uint64_t offset = (place * slots + mix(number % places_ + 1) % slots) * kPageBytes;
 
-  auto* request = new Request{*this, number, is_read, due,
-                              is_read ? Bytes(kPageBytes, '\0') : page_of(number)};
+  auto* request =
+      new Request{*this, number, is_read, due, is_read ? Bytes(kPageBytes, '\0') : page_of(number)};
   const nbd_completion_callback reply{
       .callback =
           [](void* sent, int* error) {  // NOLINT(readability-non-const-parameter)
@@ -97,13 +97,15 @@ Status ColdPages::await_replies(Nanos longest) {
   std::vector<pollfd> sockets;
   for (const auto& volume : volumes_) {
     const bool has_more = (nbd_aio_get_direction(volume.get()) & LIBNBD_AIO_DIRECTION_WRITE) != 0;
-    sockets.push_back({nbd_aio_get_fd(volume.get()), has_more ? short{POLLIN | POLLOUT} : short{POLLIN}});
+    sockets.push_back(
+        {nbd_aio_get_fd(volume.get()), has_more ? short{POLLIN | POLLOUT} : short{POLLIN}});
   }
   const timespec time{.tv_nsec = std::clamp<Nanos>(longest, 0ns, 50ms).count()};
   ::ppoll(sockets.data(), sockets.size(), &time, nullptr);
   for (std::size_t index = 0; index < sockets.size(); ++index) {
     if (sockets[index].revents == 0) continue;
-    const auto notify = sockets[index].revents == POLLOUT ? nbd_aio_notify_write : nbd_aio_notify_read;
+    const auto notify =
+        sockets[index].revents == POLLOUT ? nbd_aio_notify_write : nbd_aio_notify_read;
     if (notify(volumes_[index].get()) < 0) return workload::nbd_failure("a connection broke");
   }
   return lab::is_interrupted() ? fail("interrupted") : failure_;
@@ -117,7 +119,8 @@ Result<ColdPages::Tally> ColdPages::run(const Plan& plan) {
   const Nanos began = workload::boot_time();
   std::uint64_t sent = 0;
   const auto due = [&](Nanos now) {
-    return is_paced ? began + Nanos(std::llround(static_cast<double>(sent) * 1e9 / plan.rate)) : now;
+    return is_paced ? began + Nanos(std::llround(static_cast<double>(sent) * 1e9 / plan.rate))
+                    : now;
   };
   while (true) {
     const Nanos now = workload::boot_time();

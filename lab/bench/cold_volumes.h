@@ -17,7 +17,8 @@ struct Coldness {
 // Before the nodes first start. The files have no holes in that part, and read as zeroes.
 Status fragment_volumes(const lab::Layout& layout, std::uint64_t bytes);
 
-// Takes the files that lie in at least so many folders below `top` out of the page cache, unless dirty.
+// Takes the files that lie in at least so many folders below `top` out of the page cache, unless
+// dirty.
 void evict_below(const lab::Path& top, int folders);
 // Takes out of the page cache what the node holds of volumes, backlogs and staging, unless dirty.
 void evict_volumes(const lab::Layout& layout, const lab::Member& node);

@@ -25,7 +25,7 @@ struct Setup {
   double databases_per_host = 2;  // Unless `lab` says how many there are.
   Placement placement = Placement::kTogether;
   lab::Site disk_site = lab::Site::kEast;  // With kOneHost: whose first node is under TMPDIR.
-  std::vector<std::string> servers;  // For a contest.
+  std::vector<std::string> servers;        // For a contest.
   bool fits_few_cores = false;
 
   bool is_scaled() const { return placement != Placement::kOneHost && !fits_few_cores; }

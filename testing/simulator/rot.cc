@@ -26,9 +26,10 @@ std::optional<Victim> any_victim(Mayhem& m) {
     if (!superblock) continue;
     for (const store::pb::Volume& volume : superblock->volumes()) {
       if (volume.checksums().has_unknown()) continue;
-      victims.push_back({node, volume.name(), folder + "/volumes/" + volume.name(),
-                         fmt::format("{}/checksums/{}", folder, volume.checksums().serial()),
- fmt::format("{}/checksums/log-{}a", folder, superblock->sum_log().generation() % 2)});
+      victims.push_back(
+          {node, volume.name(), folder + "/volumes/" + volume.name(),
+           fmt::format("{}/checksums/{}", folder, volume.checksums().serial()),
+           fmt::format("{}/checksums/log-{}a", folder, superblock->sum_log().generation() % 2)});
     }
   }
   if (victims.empty()) return std::nullopt;

@@ -73,16 +73,16 @@ void put_error(Outbox& outbox, const Terms& terms, const Request& request, const
 void ask_first_run(const std::shared_ptr<Export>& volume, const Request& request,
                    std::uint64_t reach, Callback<Result<std::vector<Run>>> done) {
   reach = std::min<std::uint64_t>(reach, request.length);
-  volume->block_status(
-      request.offset, reach,
-      [weak = std::weak_ptr(volume), request, reach,
-       done = std::move(done)](Result<std::vector<Run>> runs) mutable {
-        const bool may_go_on =
-            runs && !runs->empty() && runs->front().length == reach && reach < request.length;
-        const std::shared_ptr<Export> open = may_go_on ? weak.lock() : nullptr;
-        open ? ask_first_run(open, request, reach * kReachFactor, std::move(done))
-             : done(std::move(runs));
-      });
+  volume->block_status(request.offset, reach,
+                       [weak = std::weak_ptr(volume), request, reach,
+                        done = std::move(done)](Result<std::vector<Run>> runs) mutable {
+                         const bool may_go_on = runs && !runs->empty() &&
+                                                runs->front().length == reach &&
+                                                reach < request.length;
+                         const std::shared_ptr<Export> open = may_go_on ? weak.lock() : nullptr;
+                         open ? ask_first_run(open, request, reach * kReachFactor, std::move(done))
+                              : done(std::move(runs));
+                       });
 }
 
 }  // namespace

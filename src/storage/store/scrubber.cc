@@ -221,7 +221,9 @@ Result<Scrubber::Step> Scrubber::take_step(Volume& volume, bool has_replayed, bo
       // Within one leaf of checksums, so that each leaf is healed.
       end = std::min((first / kStepBlocks + 1) * kStepBlocks, blocks);
       const Result<std::uint64_t> bytes =
-          !is_read_ahead && is_fresh(volume, first, end) ? 0 : check(volume, first, end, has_replayed, is_read_ahead);
+          !is_read_ahead && is_fresh(volume, first, end)
+              ? 0
+              : check(volume, first, end, has_replayed, is_read_ahead);
       TRY(bytes);
       step.read_bytes = *bytes;
     }

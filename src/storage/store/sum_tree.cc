@@ -178,8 +178,11 @@ Result<Sum> SumTree::merge_below(const Node& node, std::span<const SumRun> runs)
   if (old && *old == *page) return node.entry;
   const bool slot = node.entry.is_page() && !node.entry.slot();
   // Both slots at once, so that later changes need no more space.
-  if (!node.entry.is_page())
+  if (!node.entry.is_page()) {
     std::ignore = file_->allocate({node.offset(false), 2 * sizeof(SumPage)});
+    // After a write past a file's end, XFS reserves more, and keeps what the next write skips.
+    if (spare_) std::ignore = spare_->allocate({node.offset(false), sizeof(SumPage)});
+  }
   TRY(file_->write(node.offset(slot), view_of(*page)));
   const Sum entry = entry_for(*page, slot);
   write_spare({entry, node.level, node.first, node.place}, *page);

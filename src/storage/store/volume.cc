@@ -370,7 +370,8 @@ Status Volume::read(std::uint64_t offset, std::span<char> out, OnBad on_bad) {
   }
   if (bad != all->end()) TRY(check_readable());
   if (on_bad == OnBad::kMark && adopts_while_copied_ && out.size() >= kLeastCopiedBytes &&
-      bad == all->end() && std::ranges::count(*all, BlockState::kUnknown, &BlockFacts::state) != 0 &&
+      bad == all->end() &&
+      std::ranges::count(*all, BlockState::kUnknown, &BlockFacts::state) != 0 &&
       !has_adopted_too_much()) {
     std::ignore = adopt(offset / kBlockBytes, blocks_to_hold(offset + out.size()), false);
   }
