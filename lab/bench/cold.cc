@@ -7,6 +7,7 @@
 #include "bench/row_text.h"
 #include "bench/scenario.h"
 #include "lab/commands.h"
+#include "lab/scratch.h"
 #include "workload/system.h"
 
 namespace tidemark::bench {
@@ -46,6 +47,7 @@ Status drain(const Contender& server) {
     const auto west = take_reading(server.rig->lab(), Site::kWest);
     TRY(west);
     if (west->staged_bytes == 0) return {};
+    if (lab::is_interrupted()) return fail("interrupted");
     std::this_thread::sleep_for(100ms);
   }
   return fail("the standby's staging does not drain");
@@ -56,6 +58,7 @@ Status settle(const Contender& server, const Plan& plan) {
   TRY(drain(server));
   for (const Nanos end = workload::boot_time() + kSettleLimit; server.rig != nullptr;) {
     std::this_thread::sleep_for(3s);
+    if (lab::is_interrupted()) return fail("interrupted");
     const auto reading = take_reading(server.rig->lab(), plan.site());
     TRY(reading);
     if (reading->logged_checksums == 0) break;
