@@ -54,7 +54,7 @@ TEST(NbdRequest, ARequestForOneRunLooksLittleFurtherThanItGoes) {
   struct Watched : MemoryExport {
     using MemoryExport::MemoryExport;
     void block_status(std::uint64_t offset, std::uint64_t length,
-                      Callback<Result<std::vector<Run>>> done) override {
+                      Callback<Result<std::vector<nbd::Run>>> done) override {
       looked += length;
       MemoryExport::block_status(offset, length, std::move(done));
     }
