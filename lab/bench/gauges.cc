@@ -59,7 +59,7 @@ bool Reading::has_committed(Nanos moment) const {
   return lag_seconds && *lag_seconds < to_seconds(asked_at - moment);
 }
 
-double Reading::sum(double ShardReading::*counter) const {
+double Reading::sum(double ShardReading::* counter) const {
   double total = 0;
   for (const auto& [name, shard] : shards) total += shard.*counter;
   return total;

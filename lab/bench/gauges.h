@@ -45,7 +45,7 @@ struct Reading {
   bool is_caught_up() const { return lag_seconds.value_or(1) < 1; }
   int mirrored_shards() const { return static_cast<int>(shards.size()) - exposed_shards; }
   bool has_committed(Nanos moment) const;  // All that was acknowledged before then.
-  double sum(double ShardReading::*counter) const;
+  double sum(double ShardReading::* counter) const;
 };
 
 Result<Reading> take_reading(const lab::Lab& lab, lab::Site site);

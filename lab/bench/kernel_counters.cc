@@ -30,7 +30,7 @@ double cpu_seconds_of(pid_t pid) {
 // The fields are in the kernel's Documentation/block/stat.rst.
 std::optional<DeviceCounters> device_counters(const lab::Path& path) {
   constexpr double kSectorBytes = 512;
-  struct stat status {};
+  struct stat status{};
   if (::stat(path.c_str(), &status) != 0) return std::nullopt;
   lab::Path device =
       fmt::format("/sys/dev/block/{}:{}", major(status.st_dev), minor(status.st_dev));

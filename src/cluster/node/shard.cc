@@ -545,50 +545,47 @@ Result<standby::Replica*> Shard::replica_for_door() {
 
 restore::Service::Events Shard::restore_events() {
   using Volumes = restore::Service::Volumes;
-  return {.standing =
-              [this] {
-                Standing now = standing();
-                if (now.phase() == Standing::LOST && config.replicate) {
-                  now.set_host(events.source().host());
-                }
-                return now;
-              },
-          .held = [this] { return half_restored(disk.state().layout()); },
-          .hold =
-              [this](const Volumes& volumes, const ship::Rollbacks& rollbacks, Callback<> done) {
-                as<Serving>()->volumes().hold_for_restore(volumes, rollbacks, std::move(done));
-              },
-          .release =
-              [this](const Volumes& volumes, bool withholds, Callback<> done) {
-                as<Serving>()->volumes().release_from_restore(volumes, withholds, std::move(done));
-              },
-          .prepare = [this](Callback<Status> done) { as<Stopped>()->rebuild(std::move(done)); },
-          .take =
-              [this](VolumeId volume) {
-                if (as<Stopped>() != nullptr) {
-                  as<Stopped>()->frontend().withdraw(volume);
-                  return as<Stopped>()->frontend().open(volume);
-                }
-                as<Serving>()->volumes().withdraw(volume);
-                return as<Serving>()->frontend().open(volume);
-              },
-          .store = [this]() -> store::Store& { return disk.store(); },
-          .revive =
-              [this](const restore::proto::Finish& order, Callback<Status> done) {
-                logged_stop_.clear();
-                as<Stopped>()->revive(order, std::move(done));
-              },
-          .committed = [this]() -> auto& {return *disk.state().mutable_carried();
-}
-,
-    .commit =
-        [this](const std::vector<std::string>& names, Callback<> done) {
-          as<Serving>()->volumes().commit_carry_back(names, std::move(done));
-        },
-    .keeper = [this] { return disk.keep_for_carry_back(); }, .layout = [this]() -> auto& {
-  return disk.state().layout();
-}
-};  // namespace tidemark::node
+  return {
+      .standing =
+          [this] {
+            Standing now = standing();
+            if (now.phase() == Standing::LOST && config.replicate) {
+              now.set_host(events.source().host());
+            }
+            return now;
+          },
+      .held = [this] { return half_restored(disk.state().layout()); },
+      .hold =
+          [this](const Volumes& volumes, const ship::Rollbacks& rollbacks, Callback<> done) {
+            as<Serving>()->volumes().hold_for_restore(volumes, rollbacks, std::move(done));
+          },
+      .release =
+          [this](const Volumes& volumes, bool withholds, Callback<> done) {
+            as<Serving>()->volumes().release_from_restore(volumes, withholds, std::move(done));
+          },
+      .prepare = [this](Callback<Status> done) { as<Stopped>()->rebuild(std::move(done)); },
+      .take =
+          [this](VolumeId volume) {
+            if (as<Stopped>() != nullptr) {
+              as<Stopped>()->frontend().withdraw(volume);
+              return as<Stopped>()->frontend().open(volume);
+            }
+            as<Serving>()->volumes().withdraw(volume);
+            return as<Serving>()->frontend().open(volume);
+          },
+      .store = [this]() -> store::Store& { return disk.store(); },
+      .revive =
+          [this](const restore::proto::Finish& order, Callback<Status> done) {
+            logged_stop_.clear();
+            as<Stopped>()->revive(order, std::move(done));
+          },
+      .committed = [this]() -> auto& { return *disk.state().mutable_carried(); },
+      .commit =
+          [this](const std::vector<std::string>& names, Callback<> done) {
+            as<Serving>()->volumes().commit_carry_back(names, std::move(done));
+          },
+      .keeper = [this] { return disk.keep_for_carry_back(); },
+      .layout = [this]() -> auto& { return disk.state().layout(); }};  // namespace tidemark::node
 }
 
 Standing Shard::standing() const {

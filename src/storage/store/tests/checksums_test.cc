@@ -33,9 +33,8 @@ class Checksums : public StoreTest {
     return value;
   }
   BlockFacts facts(std::uint64_t block) {
-    return await<std::vector<BlockFacts>>([&](auto done) {
-             store->blocks().inspect({kData, block * kBlock, kBlock}, done);
-           })
+    return await<std::vector<BlockFacts>>(
+               [&](auto done) { store->blocks().inspect({kData, block * kBlock, kBlock}, done); })
         .at(0);
   }
   bool put_back(std::uint64_t block, const Bytes& data) {
@@ -250,9 +249,8 @@ TEST_F(Checksums, ALostVolumeStillReportsItsDataAndCanBePutBack) {
   machine.restart();
   ASSERT_TRUE(disk.remove(kFile));
   restart();
-  const auto runs = await<std::vector<Extent>>([&](auto done) {
-    store->data_runs({kData, 0, 8 * kMiB}, 10, done);
-  });
+  const auto runs = await<std::vector<Extent>>(
+      [&](auto done) { store->data_runs({kData, 0, 8 * kMiB}, 10, done); });
   EXPECT_THAT(runs, ElementsAre(Extent{kData, 0, content_.size()}));
   world.run_for(3s);
   EXPECT_EQ(bad(), runs);
@@ -303,9 +301,8 @@ TEST_F(Checksums, AMarkFailsReadsInTheJournalAndAtRestUntilItIsOverwritten) {
 // In each, the write leaves 3 bytes of the block.
 TEST_F(Checksums, AScrapOfAMarkNeverPassesForData) {
   const auto has_whole_cell = [&](std::uint64_t index) {
-    const auto bytes = await<Bytes>([&](auto done) {
-      store->read({kData, index * kBlock, kBlock}, done, OnBad::kMark);
-    });
+    const auto bytes = await<Bytes>(
+        [&](auto done) { store->read({kData, index * kBlock, kBlock}, done, OnBad::kMark); });
     return find_mark(kData, index * kBlock, bytes).has_value();
   };
   disk.flip_bit(kFile, 0);
@@ -350,9 +347,8 @@ TEST_F(Checksums, AMarkMeansNothingInAnotherPlace) {
 
 TEST_F(Checksums, AReaderThatMustNotWaitGetsAMarkForABadBlock) {
   disk.flip_bit(kFile, kBlock);
-  const auto bytes = await<Bytes>([&](auto done) {
-    store->read({kData, 0, 3 * kBlock}, done, OnBad::kMark);
-  });
+  const auto bytes =
+      await<Bytes>([&](auto done) { store->read({kData, 0, 3 * kBlock}, done, OnBad::kMark); });
   EXPECT_EQ(bytes, block(0) + bad_mark({kData, kBlock, kBlock}, block_sum(block(1))) + block(2));
 }
 
