@@ -460,6 +460,11 @@ void Shard::describe_disk(ShardStatus& status) const {
   status.set_journal_used_bytes(store.head() - store.tail());
   status.set_journal_capacity_bytes(store.capacity());
   status.set_staged_bytes(store.staged_bytes());
+  const store::Slowing slowing = store.slowing();
+  status.set_slowed_ns(slowing.total.count());
+  status.set_is_slowed(slowing.is_lasting);
+  status.set_has_full_checksum_log(slowing.has_full_log);
+  status.set_logged_checksums(slowing.logged_runs);
   if (store.space_wanted() != 0) {  // All that the journal holds is still to be applied.
     status.set_space_wanted_bytes(std::max(
         status.space_wanted_bytes(), store.space_wanted() + (store.head() - store.applied())));
