@@ -102,6 +102,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [2,350 seeds from 99000001](measurements/seeds-from-99000001.md)
 - [The customer's sixty hosts, on separate machines](measurements/sixty-machines.md)
 - [The system tests under slow syncs](measurements/slow-syncs.md)
+- [Where the time goes, on sixty hosts](measurements/where-the-time-goes.md)
 - [The cost of a write](measurements/write-path.md)
 
 ## Reviews
@@ -320,6 +321,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [One bad block ends a shard's salvage](bugs/one-bad-block-ends-the-salvage.md)
 - [One fault in the file of mark keys lost keys, and brought the public one](bugs/one-file-of-mark-keys.md)
 - [Open bugs, worst first](bugs/open.md)
+- [N183: the oracle blamed a local copy that held the promoted cut](bugs/oracle-forgot-an-unread-start.md)
 - [U2 and U3: a shutdown stranded a mount, and one waiting shard kept every database down](bugs/order-of-the-units.md)
 - [A link outage was blamed on a source's full or hung disk](bugs/outage-blamed-on-a-disk.md)
 - [A shard was left behind 80 ms after the link returned](bugs/outage-counted-against-a-shard.md)
@@ -545,6 +547,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [W37: a blank volume in a copied folder of 0.1.0 counted as lost](bugs/w37-copied-blank-volume.md)
 - [W40: data that looks like a mark](bugs/w40-data-like-a-mark.md)
 - [W43: `restore` offered to lose writes that neighbours had saved](bugs/w43-restore-gives-up-saved-writes.md)
+- [N182: a node's wait for another clock was counted as lag](bugs/wait-for-a-clock-counted-as-lag.md)
 - [Writes wait though part of the site runs (K36, K37)](bugs/waits-that-the-site-cannot-end.md)
 - [`status --watch` judged the other site by a look one interval old](bugs/watch-looks-too-early.md)
 - [Three places where a version of a block was dropped (K28)](bugs/what-marks-and-comparisons-dropped.md)
