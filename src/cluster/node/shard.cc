@@ -4,9 +4,9 @@
 
 #include "base/life.h"
 #include "config/change.h"
-#include "group/companions.h"
 #include "group/withheld.h"
 #include "node/layouts.h"
+#include "node/new_volume_wait.h"
 #include "node/promoted_place.h"
 #include "status/problem_code.h"
 #include "wire/images.h"
@@ -181,8 +181,9 @@ Status Shard::take(NextRole next) {
 Status Shard::found() {
   *disk.state().mutable_record() = record;
   disk.state().set_served_epoch(epoch());
-  disk.state().set_awaits_its_kin(config.replicate && !wire::is_member(record, shard.name) &&
-                                  !group::kin_of(config, shard).empty());
+  if (!wire::is_member(record, shard.name)) {
+    for (const config::Volume& volume : shard.volumes) note_new_volume(*this, volume);
+  }
   take_volumes_at(*this, Lsn{UINT64_MAX});
   change_role({});
   return {};
@@ -459,6 +460,11 @@ void Shard::describe_disk(ShardStatus& status) const {
   status.set_journal_used_bytes(store.head() - store.tail());
   status.set_journal_capacity_bytes(store.capacity());
   status.set_staged_bytes(store.staged_bytes());
+  const store::Slowing slowing = store.slowing();
+  status.set_slowed_ns(slowing.total.count());
+  status.set_is_slowed(slowing.is_lasting);
+  status.set_has_full_checksum_log(slowing.has_full_log);
+  status.set_logged_checksums(slowing.logged_runs);
   if (store.space_wanted() != 0) {  // All that the journal holds is still to be applied.
     status.set_space_wanted_bytes(std::max(
         status.space_wanted_bytes(), store.space_wanted() + (store.head() - store.applied())));

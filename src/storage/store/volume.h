@@ -57,6 +57,7 @@ class Volume {
     CutShort cut_short;
     Unplaced unplaced;
     std::uint64_t store_id = 0;
+    SumRuns logged;
   };
   // How a read takes a block that cannot be read. Below a page of checksums that is in doubt it
   // fails, since a mark would outlast the doubt, except with kIsToBeMended.
@@ -138,6 +139,10 @@ class Volume {
   Result<bool> put_back(std::uint64_t block, ByteView data);
   // Gives checksums to those of the blocks that have none.
   Status adopt(std::uint64_t first, std::uint64_t end, bool also_unsettled);
+  // From now on a long read that takes marks, as a first copy's does, adopts what it has read.
+  void adopt_while_copied() { adopts_while_copied_ = true; }
+  // More checksums would take too much memory, until a checkpoint.
+  bool has_adopted_too_much();
   // Checks or adopts the blocks from `first` on that lie in a hole, or lists those whose checksums
   // are lost. Gives their end.
   Result<std::uint64_t> pass_without_reading(std::uint64_t first, std::uint64_t end);
@@ -153,7 +158,7 @@ class Volume {
   struct Frozen {
     pb::Checksums record;
     bool is_file_unsynced = false;
-    bool has_sums = false;
+    bool are_files_doubted = false;
   };
   std::optional<Frozen> freeze();
 
@@ -196,11 +201,13 @@ class Volume {
   Unplaced unplaced_;      // Under `changing_`.
   std::mutex measuring_;   // Nobody sees the length restored before the loss is noted.
   std::atomic<bool> is_unsynced_ = false;
+  std::atomic<bool> are_files_doubted_ = false;
   std::atomic<std::uint64_t> dirty_bytes_ = 0;  // Since writeback was last started.
   std::atomic<bool> has_news_ = false;
   std::atomic<bool> is_suspect_ = false;
   std::atomic<bool> is_doubted_ = false;
   std::atomic<bool> has_left_ = false;
+  std::atomic<bool> adopts_while_copied_ = false;
 
   mutable std::mutex mutex_;  // For the rest. Never held while blocking.
   pb::Checksums record_;

@@ -54,24 +54,27 @@ WritePlan::WritePlan(std::shared_ptr<Volume> volume, std::span<const Change> cha
   }
 }
 
-// The blocks that they cover in part, and the checksums at either end of each.
+// What complete() needs: the blocks that are covered in part, and each change's first checksums.
 void WritePlan::start_reads(Volume& volume, std::span<const Change> changes) {
   std::vector<SumRun> parts;
-  std::vector<SumRun> edges;
-  const auto add = [](std::vector<SumRun>& runs, std::uint64_t block) {
-    if (runs.empty() || runs.back().first != block) runs.push_back({block, block + 1});
+  std::vector<SumRun> sums;
+  const auto add = [](std::vector<SumRun>& runs, std::uint64_t first, std::uint64_t end) {
+    if (!runs.empty()) first = std::max(first, runs.back().end);
+    if (first < end) runs.push_back({first, end});
   };
-  for (auto change = changes.begin(); change != changes.end();) {
-    const std::uint64_t begin = change->extent.offset;
-    std::uint64_t end = begin;
-    for (; change != changes.end() && change->extent.offset == end; ++change) {
-      end = change->extent.end();
-    }
-    add(begin % kBlockBytes != 0 ? parts : edges, begin / kBlockBytes);
-    add(end % kBlockBytes != 0 ? parts : edges, (end - 1) / kBlockBytes);
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const Extent& extent = changes[index].extent;
+    const std::uint64_t first = extent.offset / kBlockBytes;
+    const std::uint64_t end = blocks_to_hold(extent.end());
+    const bool follows = index > 0 && changes[index - 1].extent.end() == extent.offset;
+    const bool goes_on =
+        index + 1 < changes.size() && changes[index + 1].extent.offset == extent.end();
+    if (extent.offset % kBlockBytes != 0 && !follows) add(parts, first, first + 1);
+    if (extent.end() % kBlockBytes != 0 && !goes_on) add(parts, end - 1, end);
+    add(sums, first, std::min(end, (first / kSumsInPage + 1) * kSumsInPage));
   }
   volume.prefetch(parts);
-  volume.sums().prefetch(edges);
+  volume.sums().prefetch(sums);
 }
 
 void WritePlan::add(const Change& change) {
