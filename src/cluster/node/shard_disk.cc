@@ -191,8 +191,8 @@ Status ShardDisk::adopt(Result<Opened> opened) {
   mender_ = std::make_unique<repair::Mender>(
       repair::Copy{store_env(), *store_, config_, node_, shard_, folder_, standing_});
   history_ = std::make_unique<history::HistoryService>(
-      store_env(), *store_, config_, node_, shard_,
-      folder_, [this]() -> const auto& { return state_.layout(); },
+      store_env(), *store_, config_, node_, shard_, folder_,
+      [this]() -> const auto& { return state_.layout(); },
       std::bind_front(&ShardDisk::has_other_file, this), keepers_);
   history_->drill_notes() = drill_notes_;
   history_->set_trust_teller([this](history::proto::State& state) { mender_->describe(state); });

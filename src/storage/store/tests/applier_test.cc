@@ -72,10 +72,7 @@ TEST_F(Applying, JobsRunInOrderAtExactlyTheirLsn) {
 }
 
 TEST_F(Applying, EndlessJobsDoNotStarveIt) {
-  std::function<void()> again = [&] {
-    store->run_at(
-        store->scheduled(), [](Image&) {}, again);
-  };
+  std::function<void()> again = [&] { store->run_at(store->scheduled(), [](Image&) {}, again); };
   again();
   again();
   write(kLog, 0, "x");

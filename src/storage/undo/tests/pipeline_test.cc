@@ -45,10 +45,7 @@ class Backlog : public store::Rig {
   bool apply_up_to_the_snapshot() {
     const Lsn lsn = kept_.back().first->lsn();
     store->set_apply_limit(lsn);
-    return wait_for([&](Callback<> done) {
-      store->run_at(
-          lsn, [](auto&) {}, std::move(done));
-    });
+    return wait_for([&](Callback<> done) { store->run_at(lsn, [](auto&) {}, std::move(done)); });
   }
 
   void start() {
