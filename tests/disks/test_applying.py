@@ -33,7 +33,7 @@ def snapshot_uris(lab: Lab, name: str) -> dict[str, str]:
 
 
 @pytest.mark.parametrize("file_system", ["ext4", "xfs"])
-def test_power_cuts_in_a_drain_leave_the_snapshots_and_the_image(lab: Lab, file_system: str) -> None:
+def test_power_cuts_in_a_drain_leave_snapshots_and_image(lab: Lab, file_system: str) -> None:
     rng = random.Random()
     lab.up(hosts=1, databases=1, standby_nodes=1, volume_size=SIZE, journal_size="64MiB",
            disks=file_system, disk_size="1GiB", rtt="2ms")
