@@ -2,6 +2,7 @@
 
 import random
 import time
+from functools import partial
 
 import nbd
 import pytest
@@ -58,7 +59,7 @@ def test_power_cuts_in_a_drain_leave_snapshots_and_image(lab: Lab, file_system: 
         lab.start("west-0")
     lab.wait_until_replicated()
     for name, expected in snapshots.items():
-        assert not differing(wait_until(lambda name=name: snapshot_uris(lab, name), name), expected)
+        assert not differing(wait_until(partial(snapshot_uris, lab, name), name), expected)
     lab.kill("east")
     lab.promote()
     assert not differing(lab.exports("west"), {name: bytes(one) for name, one in images.items()})
