@@ -22,7 +22,12 @@ A standby's leader is given 0.6 s of silence, where it had 2 s. A new one there 
 
 The lag's peak in ms, as the source reports it. 6 + 3 nodes on three cores of a busy machine, tmpfs, 3,000 writes/s, 35 ms. The machine was paused for 4 s, and the image was checked.
 
-FIGURES
+| Silent | Peak |
+|---|---|
+| A node | 422, 445 |
+| The site's leader | 969 |
+| etcd's leader | 1,283 |
+| Both leaders | 1,069 |
 
 One trace, from the last commit: the question left at about 130 ms, and its answer came at 330. Shipping began at 370, and the next commit was reported at 430.
 The copies whose *partner* was silent went on alone at 400, by the relay's own patience. So a quicker question would gain little.
