@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 
-def main(folder: str, seconds: str, hosts: str = "8", link: str = "30", share: str = "0.88") -> None:
+def main(folder: str, seconds: str, hosts: str = "8", link: str = "30", share: str = ".88") -> None:
     program, rate = f"{folder}/tidemark-lab", float(link) * 1e6
     with tempfile.TemporaryDirectory(dir="/dev/shm") as scratch:
         def lab(*words: str) -> str:
@@ -38,7 +38,7 @@ def main(folder: str, seconds: str, hosts: str = "8", link: str = "30", share: s
     lags = [(one["asked_at_boot_ns"] / 1e9, one["lag_ns"] / 1e6) for one in manifest["lag_samples"]]
     for (began, before), (ended, after) in zip(rows, rows[1:] if "--timeline" in sys.argv else []):
         busy = (after["bytes"] - before["bytes"]) / (ended - began) / rate
-        print(f"{began - lags[0][0]:6.2f} busy {busy:.0%} queue {after['backlog'] / rate * 1e3:.0f}",
+        print(f"{began - lags[0][0]:6.2f} {busy:.0%} queue {after['backlog'] / rate * 1e3:.0f}",
               "drops", after["drops"] - before["drops"],
               f"lag {max((lag for at, lag in lags if began <= at < ended), default=0):.0f}")
     settled = sorted(lag for at, lag in lags if at > lags[0][0] + 2)

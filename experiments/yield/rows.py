@@ -22,6 +22,7 @@ from pathlib import Path
 
 CORES = sorted(os.sched_getaffinity(0))
 BACKGROUND = CORES[:(3 * len(CORES) + 7) // 8]
+PARTS = "p50", "p99", "max"
 
 
 def change(thread: int, name: str, is_standby: bool, levers: list[str]) -> None:
@@ -73,7 +74,7 @@ def main(folder: str, seconds: str, *rows: str) -> None:
             continue
         found = json.loads(done.stdout)
         rate = found["writes"]["writes_per_second"]
-        times = [found["writes"]["latency"][f"{one}_seconds"] * 1e3 for one in ("p50", "p99", "max")]
+        times = [found["writes"]["latency"][f"{one}_seconds"] * 1e3 for one in PARTS]
         costs = [found["usage"][one]["cores"] / rate * 1e6
                  for one in ("source_nodes", "standby_nodes")]
         print(f"{row}: {rate}/s, ms", *(f"{one:.1f}" for one in times), "us",

@@ -17,7 +17,8 @@ def timers_of_init(lab):
     return settings["HEARTBEAT_INTERVAL"], settings["ELECTION_TIMEOUT"]
 
 
-def start_on_slow_disks(lab, monkeypatch, heartbeat, election, sync):
+def start_on_slow_disks(lab, monkeypatch, timers, sync):
+    heartbeat, election = timers
     wrapper = lab.scratch / "etcd"  # Later flags overrule the lab's own.
     wrapper.write_text(f'#!/bin/sh\nexec {shutil.which("etcd")} "$@" '
                        f"--heartbeat-interval={heartbeat} --election-timeout={election}\n")
@@ -34,7 +35,7 @@ def start_on_slow_disks(lab, monkeypatch, heartbeat, election, sync):
 
 
 def test_commits_go_on_with_the_timers_of_init(lab, monkeypatch):
-    start_on_slow_disks(lab, monkeypatch, *timers_of_init(lab), "350ms")
+    start_on_slow_disks(lab, monkeypatch, timers_of_init(lab), "350ms")
     for _ in range(10):
         time.sleep(2)
         status = lab.status("west")
@@ -43,7 +44,7 @@ def test_commits_go_on_with_the_timers_of_init(lab, monkeypatch):
 
 
 def test_status_names_an_etcd_that_cannot_keep_a_leader(lab, monkeypatch):
-    start_on_slow_disks(lab, monkeypatch, 20, 200, "1s")
+    start_on_slow_disks(lab, monkeypatch, (20, 200), "1s")
 
     def is_named():
         problems = lab.status("west")["problems"]
