@@ -18,6 +18,8 @@ namespace {
 constexpr Nanos kLongestDelay = std::chrono::years(100);  // Keeps deadlines from overflowing.
 constexpr Nanos kTaskStretch = 50us;  // Tasks that keep posting tasks let events in this often.
 
+int trial(const char* name) { const char* v = getenv(name); return v ? atoi(v) : 0; }
+const int kOffer = trial("TM_OFFER"), kNoDeliver = trial("TM_NODELIVER"), kEager = trial("TM_EAGER");
 thread_local const EventLoop* running_callbacks_of = nullptr;
 
 // Holds a loop's baton, which it is given locked.
@@ -50,11 +52,12 @@ class EventLoop::Timer final : public env::Timer {
 
   void set(Nanos delay) override {
     cancel();
-    place_ =
-        loop_.timers_.emplace(loop_.clock_.steady() + std::clamp(delay, 0ns, kLongestDelay), this);
+    const Nanos at = loop_.clock_.steady() + std::clamp(delay, 0ns, kLongestDelay);
+    if (entry_) entry_.key() = at;
+    place_ = entry_ ? loop_.timers_.insert(std::move(entry_)) : loop_.timers_.emplace(at, this);
   }
   void cancel() override {
-    if (place_) loop_.timers_.erase(*std::exchange(place_, std::nullopt));
+    if (place_) entry_ = loop_.timers_.extract(*std::exchange(place_, std::nullopt));
   }
   bool is_set() const override { return place_.has_value(); }
 
@@ -68,6 +71,7 @@ class EventLoop::Timer final : public env::Timer {
   EventLoop& loop_;
   std::shared_ptr<Callback<>> on_fire_;
   std::optional<Timers::iterator> place_;
+  Timers::node_type entry_;  // While it is not set, so that setting it allocates nothing.
 };
 
 // Level-triggered. An interest is given up only when its event finds nobody waiting.
@@ -124,8 +128,9 @@ class EventLoop::Worker final : public env::Worker {
 
   void run(Callback<> work, Callback<> done) override {
     if (!jobs_->add(std::move(work), std::move(done))) return;
-    const bool is_offered = is_urgent_ && jobs_->is_quick() && running_callbacks_of == &loop_;
-    is_offered ? loop_.offers_.push_back(jobs_) : jobs_->leave_to_own_thread();
+    if (!is_urgent_) return jobs_->leave_to_own_thread();
+    const bool is_offered = (kOffer || jobs_->is_quick()) && running_callbacks_of == &loop_;
+    is_offered ? loop_.offers_.push_back(jobs_) : loop_.hand_over(jobs_);
   }
 
  private:
@@ -189,9 +194,14 @@ void EventLoop::stop() {
 void EventLoop::run() {
   take_posted();
   is_vacant_ = has_spare_ = false;
+  std::unique_lock lock(baton_);
+  is_running_ = true;
+  lock.unlock();
   take_part(true);
   if (second_thread_.joinable()) second_thread_.join();
-  for (const Jobs& jobs : std::exchange(offers_, {})) jobs->leave_to_own_thread();
+  lock.lock();
+  is_running_ = false;
+  for (Jobs& jobs : std::exchange(offers_, {})) hand_over(std::move(jobs));
   alarm_at_.reset();  // Its event may have been dropped.
   is_stopping_ = false;
 }
@@ -230,7 +240,7 @@ EventLoop::Jobs EventLoop::be_the_loop() {
       let_events_wake_spare(true);
       return jobs;
     }
-    if (jobs) jobs->leave_to_own_thread();
+    if (jobs) hand_over(std::move(jobs));
     poll();
   }
   return nullptr;
@@ -255,13 +265,39 @@ bool EventLoop::run_jobs(Jobs jobs) {
     if (report) tasks_.push_back(std::move(report));
     if (jobs) offers_.insert(offers_.begin(), std::move(jobs));
     if (is_loop || is_stopping_) return is_loop;
-    run_tasks();
-    arm_alarm();
-    if (!tasks_.empty()) ring(bell_);
-    jobs = take_offer();
+    jobs = take_turn_for_sleeper();
   }
   return false;
 }
+
+// On an urgent thread.
+void EventLoop::run_jobs_apart(Jobs jobs) {
+  while (jobs) {
+    keep_to_cores_of(env::Priority::kUrgent);
+    Callback<> report = jobs->run_one();
+    if (!jobs->has_more()) jobs.reset();
+    if (!report) continue;
+    if (!jobs && !kNoDeliver && baton_.try_lock()) {
+      const Turn turn(this, baton_);
+      if (is_running_ && !is_stopping_) {
+        tasks_.push_back(std::move(report));
+        jobs = take_turn_for_sleeper();
+        continue;
+      }
+    }
+    EventLoop::post(std::move(report));  // The destructor may have begun.
+  }
+}
+
+// Gives a job that this thread should run next, if there is one.
+EventLoop::Jobs EventLoop::take_turn_for_sleeper() {
+  run_tasks();
+  arm_alarm();
+  if (!tasks_.empty()) ring(bell_);
+  return take_offer();
+}
+
+void EventLoop::hand_over(Jobs jobs) { urgent_threads_.put_in_charge_of(std::move(jobs)); }
 
 void EventLoop::poll() {
   keep_to_cores_of(env::Priority::kUrgent);  // Either of two threads may be the loop.
@@ -300,11 +336,11 @@ void EventLoop::run_tasks() {
   if (tasks_.empty()) return;
   const Nanos end = clock_.steady() + kTaskStretch;
   do {
-    for (std::size_t left = tasks_.size(); left > 0 && !is_stopping_; --left) {
-      Callback<> task = std::move(tasks_.front());
-      tasks_.pop_front();
-      task();
-    }
+    round_.swap(tasks_);
+    auto task = round_.begin();
+    for (; task != round_.end() && !is_stopping_; ++task) std::exchange(*task, nullptr)();
+    tasks_.insert(tasks_.begin(), std::move_iterator(task), std::move_iterator(round_.end()));
+    round_.clear();
   } while (!tasks_.empty() && !is_stopping_ && clock_.steady() < end);
 }
 
@@ -314,18 +350,20 @@ void EventLoop::take_posted() {
   posted_.clear();
 }
 
-// The oldest. The others go to their own threads.
+// The oldest. The others go to urgent threads.
 EventLoop::Jobs EventLoop::take_offer() {
   if (offers_.empty()) return nullptr;
-  for (const Jobs& jobs : std::span(offers_).subspan(1)) jobs->leave_to_own_thread();
+  for (Jobs& jobs : std::span(offers_).subspan(1)) hand_over(std::move(jobs));
   Jobs oldest = std::move(offers_.front());
   offers_.clear();
   return oldest;
 }
 
 // A timerfd has no slack. Its clock runs at another rate, so an early alarm is simply set again.
+// Setting it can cost as much as a wake-up, so one that has become too early is left to ring.
 void EventLoop::arm_alarm() {
   if (timers_.empty() || alarm_at_ == timers_.begin()->first) return;
+  if (!kEager && alarm_at_ && alarm_at_ < timers_.begin()->first) return;
   alarm_at_ = timers_.begin()->first;
   const Nanos delay = std::max(*alarm_at_ - clock_.steady(), 1ns);
   const itimerspec when{.it_value = {delay / 1s, (delay % 1s).count()}};

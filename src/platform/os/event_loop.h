@@ -5,6 +5,9 @@
 // nothing else to do, that thread runs an urgent worker's job itself, if the last ones were quick.
 // The other, the *spare*, wakes only if an event comes meanwhile, and is the loop from then on. So
 // a quick sync costs no hand-over, and one that turns out slow still holds up nothing.
+//
+// Other urgent jobs go to an urgent thread. If the loop is asleep when one ends, it is left so, and
+// that thread runs the callbacks which follow. So a slow sync costs no hand-over on its way back.
 #pragma once
 
 #include <map>
@@ -14,6 +17,7 @@
 #include "env/poller.h"
 #include "os/descriptor.h"
 #include "os/helpers.h"
+#include "os/urgent_threads.h"
 #include "os/worker.h"
 
 namespace tidemark::os {
@@ -48,6 +52,9 @@ class EventLoop : public env::Poller {
   bool wait_as_spare();
   Jobs be_the_loop();
   bool run_jobs(Jobs jobs);
+  void run_jobs_apart(Jobs jobs);
+  Jobs take_turn_for_sleeper();
+  void hand_over(Jobs jobs);
   void poll();
   void fire_timers();
   void run_tasks();
@@ -64,7 +71,9 @@ class EventLoop : public env::Poller {
   Descriptor spare_events_;  // An epoll set of `end_` and `events_`.
 
   std::mutex baton_;  // Held to run callbacks. Guards this group.
-  std::deque<Callback<>> tasks_;
+  bool is_running_ = false;
+  std::vector<Callback<>> tasks_;
+  std::vector<Callback<>> round_;  // The tasks that are being run.
   Timers timers_;
   std::optional<Nanos> alarm_at_;
   std::vector<Watch*> watches_;  // By descriptor.
@@ -79,6 +88,7 @@ class EventLoop : public env::Poller {
   std::vector<Callback<>> posted_;  // From other threads.
 
   Helpers helpers_{*this, clock_};
+  UrgentThreads urgent_threads_{[this](Jobs jobs) { run_jobs_apart(std::move(jobs)); }};
 };
 
 }  // namespace tidemark::os
