@@ -14,6 +14,7 @@ set(TIDEMARK_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,un
 
 include(cmake/Toolchain.cmake)
 include(cmake/Subsystem.cmake)
+include(cmake/Linking.cmake)
 
 file(GLOB subsystems CONFIGURE_DEPENDS
      src/*/*/CMakeLists.txt lab/CMakeLists.txt lab/*/CMakeLists.txt testing/*/CMakeLists.txt)

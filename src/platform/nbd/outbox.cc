@@ -13,7 +13,7 @@ void Outbox::append(ByteView bytes) {
   if (bytes.empty()) return;
   if (std::exchange(has_led_, false)) bytes.remove_prefix(1);
   if (segments_.empty() || !last_is_shared_ || segments_.back().size() >= kSharedSegmentBytes) {
-    segments_.emplace_back();
+    segments_.push_back(std::exchange(spare_, {}));
     last_is_shared_ = true;
   }
   segments_.back().append(bytes);
@@ -51,6 +51,10 @@ void Outbox::drop_sent(std::size_t count) {
   while (!segments_.empty() && sent_of_first_ >= segments_.front().size()) {
     sent_of_first_ -= segments_.front().size();
     held_ -= segments_.front().size();
+    if (segments_.front().capacity() <= kLargestCopyBytes) {
+      spare_.swap(segments_.front());
+      spare_.clear();
+    }
     segments_.pop_front();
   }
 }

@@ -29,6 +29,7 @@ class Outbox {
 
  private:
   std::deque<Bytes> segments_;
+  Bytes spare_;  // The memory of a small segment, for the next.
   std::size_t sent_of_first_ = 0;
   std::size_t held_ = 0;
   bool last_is_shared_ = false;

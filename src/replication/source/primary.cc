@@ -337,10 +337,22 @@ void Primary::on_store_progress() {
   append_owed_note();
   if (start_check_) start_check_->on_store_progress();
   if (guard_) guard_->on_store_progress();
+  if (is_only_on_the_way()) return frontend_->on_store_progress();
   on_answerable();
   if (!outbox_ && store_.durable() - store_.scheduled() >= std::min(store_.capacity() / 8, kMiB)) {
     store_.set_apply_limit(store_.durable());
   }
+}
+
+// Whether the news is of writes that are not answerable yet, in a journal with room to spare. That
+// is nothing to the shipping, which is told when they become so.
+bool Primary::is_only_on_the_way() {
+  if (!frontend_ || !sender_) return false;
+  const Marks now{store_.head(), store_.durable(), guard_->answerable()};
+  const Marks before = std::exchange(marks_, now);
+  return now.answerable == before.answerable && now.answerable < now.head &&
+         (now.head != before.head || now.durable != before.durable) && !long_write_waits_ &&
+         now.head - outbox_->limit() < store_.capacity() / 4;
 }
 
 void Primary::watch_long_writes() {
@@ -368,6 +380,7 @@ void Primary::make_room_for_a_long_write() {
 void Primary::on_answerable() {
   // Before the replies: a copy of the disk that lacks an answered write must not pass as current.
   if (guard_ && (frontend_ || is_sealing_)) {
+    marks_.answerable = guard_->answerable();
     start_check_->tell(guard_->is_mirrored() ? kNoteGapMirrored : 0ns);
   }
   if (frontend_) frontend_->on_store_progress();

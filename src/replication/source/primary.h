@@ -86,6 +86,12 @@ class Primary {
   std::optional<Lsn> committed() const;
 
  private:
+  struct Marks {
+    Lsn head{};
+    Lsn durable{};
+    Lsn answerable{};
+  };
+
   void seek_start_check(const Options& options);
   StartCheck::Site start_check_site() const;
   void on_home();
@@ -105,6 +111,7 @@ class Primary {
   void take_cut(const cut::CompleteCut& cut);
   void ship();
   void append_owed_note();
+  bool is_only_on_the_way();
   void watch_long_writes();
   void make_room_for_a_long_write();
   void on_answerable();
@@ -131,6 +138,7 @@ class Primary {
   std::unique_ptr<ship::Sender> sender_;  // While it takes part in cuts, unless it is paused.
   std::unique_ptr<takeover::LocalFeed> local_feed_;  // Beside it, unless that feeds the same copy.
   std::optional<Lsn> last_committed_;                // As an earlier sender heard.
+  Marks marks_;                                      // As last seen.
   bool is_paused_ = false;
   bool owes_note_ = false;
   bool long_write_waits_ = false;

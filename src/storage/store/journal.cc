@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint64_t kRecentBytes = 32 * kMiB;       // At most, besides what is unsynced.
 constexpr std::uint64_t kMaxUnsyncedBytes = 64 * kMiB;  // Beyond it there is no room.
 constexpr std::ptrdiff_t kReleasedPerTurn = 4096;
+constexpr std::ptrdiff_t kGallop = 8;
 constexpr Nanos kPinPollPeriod = 1ms;
 
 class PinnedReader final : public JournalReader {
@@ -86,16 +87,14 @@ void Journal::prepare(RecordKind kind, const Extent& extent, Payload payload) {
       prepared_.empty() ? head_ : Boundary{prepared_.back().end, prepared_.back().hash};
   prepared_.push_back(encode_record(incarnation_, at, kind, extent, payload,
                                     [this](ByteView bytes) { ring_.recent().append(bytes); }));
-  host_.wake();
 }
 
 void Journal::append_prepared() {
   CHECK(!truncating_to_ && !prepared_.empty());
-  records_.insert(records_.end(), prepared_.begin(), prepared_.end());
+  for (const Record& record : prepared_) records_.push_back(record);
   prepared_.clear();
   head_ = {records_.back().end, records_.back().hash};
   CHECK(head() - tail() <= ring_.capacity());
-  host_.wake();
 }
 
 void Journal::drop_prepared() {
@@ -118,8 +117,16 @@ void Journal::cool(Lsn lsn, Lsn pinned) {
 
 bool Journal::settle() { return durable() == head() && syncer_->settle(); }
 
+// Most questions are about the newest records, and a search of all would miss the cache at each
+// step.
 Journal::Records::const_iterator Journal::record_after(Lsn lsn) const {
-  return std::ranges::upper_bound(records_, lsn, {}, &Record::end);
+  auto last = records_.end();
+  for (std::ptrdiff_t step = 1; step <= last - records_.begin(); step *= kGallop) {
+    const auto first = last - step;
+    if (first->begin <= lsn) return std::ranges::upper_bound(first, last, lsn, {}, &Record::end);
+    last = first;
+  }
+  return std::ranges::upper_bound(records_.begin(), last, lsn, {}, &Record::end);
 }
 
 Boundary Journal::boundary_before(const Records::const_iterator& record) const {
@@ -128,9 +135,10 @@ Boundary Journal::boundary_before(const Records::const_iterator& record) const {
 
 std::optional<Boundary> Journal::boundary_at(Lsn lsn) const {
   if (lsn == tail()) return tail_;
-  const auto record = std::ranges::lower_bound(records_, lsn, {}, &Record::end);
-  if (record == records_.end() || record->end != lsn) return std::nullopt;
-  return Boundary{lsn, record->hash};
+  if (lsn == head()) return head_;
+  const auto record = record_after(lsn);
+  if (record == records_.end() || record->begin != lsn) return std::nullopt;
+  return boundary_before(record);
 }
 
 Lsn Journal::boundary_within(Lsn from, Lsn limit, std::uint64_t max_bytes) const {

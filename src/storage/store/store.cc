@@ -169,6 +169,7 @@ class JournaledStore final : public Store, private Host {
 
   Lsn append_note(ByteView note) override {
     CHECK(note.size() <= kMaxNoteBytes);
+    post_turn();
     return journal_.append(RecordKind::kNote, {.length = note.size()}, note).end;
   }
 
@@ -177,6 +178,7 @@ class JournaledStore final : public Store, private Host {
     CHECK(extent.length <= kMaxRecordPayload && volumes_->check_holds(extent));
     journal_.prepare(RecordKind::kWrite, extent, data);
     reported_.reset();
+    post_turn();
   }
   std::size_t prepared_records() const override { return journal_.prepared(); }
   Lsn append_prepared() override {
@@ -184,6 +186,7 @@ class JournaledStore final : public Store, private Host {
     volumes_->note_use();
     journal_.append_prepared();
     for (std::size_t record = 0; record < count; ++record) overlay_.on_append();
+    post_turn();
     return last_write_ = head();
   }
   void drop_prepared() override { journal_.drop_prepared(); }
@@ -363,6 +366,7 @@ class JournaledStore final : public Store, private Host {
     volumes_->note_use();
     const Lsn end = journal_.append(kind, extent, payload).end;
     overlay_.on_append();
+    post_turn();
     return last_write_ = end;
   }
 
@@ -380,6 +384,12 @@ class JournaledStore final : public Store, private Host {
   }
 
   void wake() override {
+    owes_chores_ = true;
+    post_turn();
+  }
+
+  // Enough after an append, since the end of its sync wakes every part.
+  void post_turn() {
     if (std::exchange(is_turn_posted_, true)) return;
     env_.loop.post(lifetime_.guard([this] { turn(); }));
   }
@@ -405,6 +415,13 @@ class JournaledStore final : public Store, private Host {
     is_turn_posted_ = false;
     journal_.flush();
     if (is_halted_) return;
+    if (std::exchange(owes_chores_, false)) do_chores();
+    if (const Progress now = progress(); now != std::exchange(reported_, now)) {
+      if (const auto events = events_; events->on_progress) events->on_progress();
+    }
+  }
+
+  void do_chores() {
     blocks_.announce();
     if (wary_until_ && has_replayed(*wary_until_)) set_wary_until(std::nullopt);
     if (truncator_.is_pending()) {
@@ -419,9 +436,6 @@ class JournaledStore final : public Store, private Host {
       journal_.cool(std::min(overlay_.retired(), kept_from_),
                     std::min(pinned_from_, applier_.wanted_in_memory_from()));
     }
-    if (const Progress now = progress(); now != std::exchange(reported_, now)) {
-      if (const auto events = events_; events->on_progress) events->on_progress();
-    }
   }
 
   env::Env env_;
@@ -431,6 +445,7 @@ class JournaledStore final : public Store, private Host {
   Lsn kept_from_{UINT64_MAX};
   Lsn pinned_from_{UINT64_MAX};
   bool is_turn_posted_ = false;
+  bool owes_chores_ = false;
   Lsn last_write_{};
   bool is_halted_ = false;
   bool is_held_ = false;

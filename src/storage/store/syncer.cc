@@ -11,9 +11,10 @@ namespace {
 constexpr std::size_t kLanes = 4;
 // Between frames in flight. Each costs a flush and wake-ups, so writes that come together share
 // one.
-constexpr Nanos kStagger = 150us;
-constexpr std::uint64_t kMostFrameBytes = 256 * kKiB;  // More is not worth writing three times.
-constexpr Nanos kVouchDelay = 40ms;                    // Each word costs a flush.
+const Nanos kStagger = (getenv("TM_STAGGER") ? atoi(getenv("TM_STAGGER")) : 150) * 1us;
+const std::uint64_t kMostFrameBytes = (getenv("TM_FRAME") ? atoi(getenv("TM_FRAME")) : 256) *
+                                      kKiB;  // More is not worth writing three times.
+constexpr Nanos kVouchDelay = 40ms;          // Each word costs a flush.
 constexpr Nanos kRetryPause = 100ms;
 
 // Of one write to the ring. Frames that are in flight meanwhile queue behind it.
@@ -50,15 +51,23 @@ Syncer::Syncer(env::Env env, Host& host, Ring ring, SyncMark sync_mark, std::uin
 
 template <typename Work, typename Done>
 void Syncer::insist(Lane& lane, const Work& work, Done done, bool was_stalled) {
-  lane.worker->compute(work, [=, this, &lane](std::invoke_result_t<Work&> outcome) {
-    const bool is_stalled = !outcome && outcome.error().code == EAGAIN && !host_.is_halted();
-    if (is_stalled != was_stalled) stalled_ += is_stalled ? 1 : -1;
-    if (!is_stalled) return done(std::move(outcome));
-    host_.note_delay({outcome.error().message, ENOSPC});
+  lane.worker->compute(work, [=, this, &lane](std::invoke_result_t<Work&> outcome) mutable {
+    if (!stalls(outcome ? Status{} : std::unexpected(outcome.error()), was_stalled)) {
+      return done(std::move(outcome));
+    }
     retries_.emplace_back([=, this, &lane] { insist(lane, work, done, true); });
-    if (!retry_timer_->is_set()) retry_timer_->set(kRetryPause);
-    host_.wake();
   });
+}
+
+// If so, the caller adds a retry.
+bool Syncer::stalls(const Status& outcome, bool& is_stalled) {
+  const bool lacks_room = !outcome && outcome.error().code == EAGAIN && !host_.is_halted();
+  if (std::exchange(is_stalled, lacks_room) != lacks_room) stalled_ += lacks_room ? 1 : -1;
+  if (!lacks_room) return false;
+  host_.note_delay({outcome.error().message, ENOSPC});
+  if (!retry_timer_->is_set()) retry_timer_->set(kRetryPause);
+  host_.wake();
+  return true;
 }
 
 void Syncer::begin_log_later(Lsn tail) {
@@ -109,24 +118,35 @@ bool Syncer::fits(const FrameFacts& facts) const {
 }
 
 void Syncer::launch(const FrameFacts& facts) {
-  Flight& flight = flights_.emplace_back(facts, space_.take(facts), clock_.steady());
+  // The first that is free, as its buffer is the warmest.
+  Lane& lane = *std::ranges::find(lanes_, false, &Lane::is_taken);
+  lane.is_taken = true;
   launched_ = facts.to;
   logged_bytes_ += facts.frame_bytes();
   by_ring_.reset();
-  Lane& lane = lanes_[launches_++ % lanes_.size()];
-  insist(
-      lane,
-      [this, &lane, facts, offset = space_.offset_of(flight.place),
-       parity = std::exchange(filled_, Filled::nothing_at(in_ring_)).parity] {
-        return write_frame(ring_, key_, offset, facts, parity, lane.buffer);
+  write(flights_.emplace_back(facts, space_.take(facts), clock_.steady(), lane,
+                              std::exchange(filled_, Filled::nothing_at(in_ring_)).parity));
+}
+
+// The flight holds all that the job needs, so that the callbacks allocate nothing.
+void Syncer::write(Flight& flight) {
+  flight.lane.worker->run(
+      [this, &flight, offset = space_.offset_of(flight.place)] {
+        flight.outcome =
+            write_frame(ring_, key_, offset, flight.facts, flight.parity, flight.lane.buffer);
       },
-      [this, &flight](const Status& status) {
-        if (goes_on(status)) land(flight);
+      [this, &flight] {
+        if (stalls(flight.outcome, flight.is_stalled)) {
+          retries_.emplace_back([this, &flight] { write(flight); });
+        } else if (goes_on(flight.outcome)) {
+          land(flight);
+        }
       });
 }
 
 void Syncer::land(Flight& flight) {
   flight.has_landed = true;
+  flight.lane.is_taken = false;
   if (!rule_holds("count-frames-in-order")) durable_ = std::max(durable_, flight.facts.to);
   for (; !flights_.empty() && flights_.front().has_landed; flights_.pop_front()) {
     space_.on_durable(flights_.front().place, flights_.front().facts);

@@ -45,11 +45,16 @@ class Syncer {
   struct Lane {
     AlignedBuffer buffer;  // The worker's.
     std::unique_ptr<env::Worker> worker;
+    bool is_taken = false;
   };
   struct Flight {
     FrameFacts facts;
     LogSpace::Place place;
     Nanos began;
+    Lane& lane;
+    Bytes parity;
+    Status outcome;  // The worker's, until it is done.
+    bool is_stalled = false;
     bool has_landed = false;
   };
 
@@ -59,11 +64,13 @@ class Syncer {
   FrameFacts plan(Lsn to) const;
   bool fits(const FrameFacts& facts) const;
   void launch(const FrameFacts& facts);
+  void write(Flight& flight);
   void land(Flight& flight);
   void fill(Lsn head);
   void hold_for(std::move_only_function<Status()> work);
   template <typename Work, typename Done>
   void insist(Lane& lane, const Work& work, Done done, bool was_stalled = false);
+  bool stalls(const Status& outcome, bool& is_stalled);
   bool goes_on(const Status& status);
   void vouch_soon();
   void vouch();
@@ -90,7 +97,6 @@ class Syncer {
   std::uint64_t logged_bytes_ = 0;  // Since the last filling began.
   LogSpace space_;
   std::deque<Flight> flights_;
-  std::uint64_t launches_ = 0;
   std::unique_ptr<env::Timer> vouch_timer_;
   int stalled_ = 0;  // Jobs that have found no room.
   std::vector<Callback<>> retries_;
