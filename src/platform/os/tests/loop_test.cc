@@ -75,7 +75,7 @@ TEST_F(Timer, MayBeSetOrDestroyedByItsCallback) {
 }
 
 TEST_F(Worker, RunsInOrderOffTheLoopAndReportsInOrderOnIt) {
-  const auto worker = reactor_->worker("a-name-longer-than-linux-allows", Priority::kUrgent);
+  const auto worker = reactor_->worker("a-name-longer-than-linux-allows", Priority::kBackground);
   const auto loop_thread = std::this_thread::get_id();
   std::vector<int> worked;
   std::vector<int> reported;
@@ -195,6 +195,61 @@ TEST_F(Worker, JobsThatAreAlwaysSlowBeginWhileTheLoopIsBusy) {
   };
   reactor_->post(round);
   reactor_->run();
+}
+
+// Gives rounds of slow jobs, until a `done` runs on its job's thread. That one ends with `then`.
+void until_one_is_not_handed_back(Reactor& loop, env::Worker& worker, Callback<> then) {
+  const auto loop_thread = std::this_thread::get_id();
+  std::thread::id job_thread;
+  std::function<void()> round = [&] {
+    if (job_thread == std::this_thread::get_id() && job_thread != loop_thread) return then();
+    worker.run(
+        [&] {
+          job_thread = std::this_thread::get_id();
+          std::this_thread::sleep_for(1ms);
+        },
+        round);
+  };
+  loop.post(round);
+  loop.run();
+}
+
+TEST_F(Worker, AnUrgentThreadStandsInForALoopThatSleeps) {
+  auto worker = reactor_->worker("test", Priority::kUrgent);
+  for (int job = 0; job < 10; ++job) worker->run([] { std::this_thread::sleep_for(1ms); }, nullptr);
+  const auto timer = reactor_->timer([&] { reactor_->stop(); });
+  until_one_is_not_handed_back(*reactor_, *worker, [&] {
+    worker.reset();
+    reactor_->post([&] { timer->set(1ms); });
+  });
+  EXPECT_FALSE(worker);
+}
+
+TEST_F(Worker, NoDoneRunsWhileTheLoopDoesNot) {
+  const auto worker = reactor_->worker("test", Priority::kUrgent);
+  run_for(1ms);
+  std::binary_semaphore ran(0);
+  std::atomic<bool> is_done = false;
+  worker->run([&] { ran.release(); }, [&] { is_done = true; });
+  ran.acquire();
+  std::this_thread::sleep_for(5ms);
+  EXPECT_FALSE(is_done);
+  EXPECT_TRUE(run_until([&] { return is_done.load(); }));
+}
+
+TEST_F(Timer, FiresThoughTheAlarmWasSetForOneThatIsCancelled) {
+  const Nanos start = clock_->steady();
+  const auto moved = reactor_->timer([&] { reactor_->stop(); });
+  const auto worker = reactor_->worker("test", Priority::kBackground);
+  const auto first = reactor_->timer([] {});
+  first->set(10ms);
+  worker->run([] { std::this_thread::sleep_for(1ms); },
+              [&] {
+                first->cancel();
+                moved->set(20ms);
+              });
+  reactor_->run();
+  EXPECT_GE(clock_->steady() - start, 20ms);
 }
 
 TEST_F(Worker, CallbacksNeverOverlapAndEachWorkerKeepsItsOrder) {
