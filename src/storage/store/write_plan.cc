@@ -34,6 +34,7 @@ Status lay_over(Bytes& content, std::uint64_t offset, std::span<const Change> pa
 
 WritePlan::WritePlan(std::shared_ptr<Volume> volume, std::span<const Change> changes)
     : volume_(std::move(volume)), size_(volume_->size()) {
+  start_reads(*volume_, changes);
   while (!changes.empty()) {
     std::size_t count = 1;
     Change run = changes.front();
@@ -51,17 +52,29 @@ WritePlan::WritePlan(std::shared_ptr<Volume> volume, std::span<const Change> cha
     add(run);
     changes = changes.subspan(count);
   }
-  std::vector<SumRun> blocks;
-  blocks.reserve(parts_.size());
-  for (const auto& [block, parts] : parts_) blocks.push_back({block, block + 1});
-  volume_->prefetch(blocks);
-  // complete() needs these, and so does the next checkpoint.
-  blocks.clear();
-  for (const BlockWrite& write : writes_) {
-    const std::uint64_t first = write.range.offset / kBlockBytes;
-    blocks.push_back({first, first + 1});
+}
+
+// What complete() needs: the blocks that are covered in part, and each change's first checksums.
+void WritePlan::start_reads(Volume& volume, std::span<const Change> changes) {
+  std::vector<SumRun> parts;
+  std::vector<SumRun> sums;
+  const auto add = [](std::vector<SumRun>& runs, std::uint64_t first, std::uint64_t end) {
+    if (!runs.empty()) first = std::max(first, runs.back().end);
+    if (first < end) runs.push_back({first, end});
+  };
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    const Extent& extent = changes[index].extent;
+    const std::uint64_t first = extent.offset / kBlockBytes;
+    const std::uint64_t end = blocks_to_hold(extent.end());
+    const bool follows = index > 0 && changes[index - 1].extent.end() == extent.offset;
+    const bool goes_on =
+        index + 1 < changes.size() && changes[index + 1].extent.offset == extent.end();
+    if (extent.offset % kBlockBytes != 0 && !follows) add(parts, first, first + 1);
+    if (extent.end() % kBlockBytes != 0 && !goes_on) add(parts, end - 1, end);
+    add(sums, first, std::min(end, (first / kSumsInPage + 1) * kSumsInPage));
   }
-  volume_->sums().prefetch(blocks);
+  volume.prefetch(parts);
+  volume.sums().prefetch(sums);
 }
 
 void WritePlan::add(const Change& change) {

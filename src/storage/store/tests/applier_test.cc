@@ -120,6 +120,46 @@ TEST_F(Applying, ObserverSeesStagedExtentsWhenTheyJoinTheImage) {
   EXPECT_TRUE(sync_mark->overwritten == std::vector{old});
 }
 
+// show-late-observers-the-image
+TEST(ApplyingAhead, ObserverSeesTheOldContentOfEachBatch) {
+  Rig rig;
+  rig.options.journal_size = 32 * kMiB;
+  rig.restart();
+  const auto onlooker = std::make_shared<Onlooker>();
+  rig.store->add_observer(onlooker, {});
+  constexpr std::uint64_t kPieces = 9;  // More than a batch.
+  std::vector<Bytes> versions(kPieces, Bytes(kMaxRecordPayload, '\0'));
+  for (std::uint64_t piece = 0; piece < 10 * kPieces; ++piece) {
+    rig.write(kLog, piece % kPieces * 2 * kMaxRecordPayload,
+              versions.emplace_back(pattern(piece, kMaxRecordPayload)));
+  }
+  rig.store->set_apply_limit(rig.sync());
+  ASSERT_TRUE(
+      rig.wait_until([&] { return rig.store->scheduled() - rig.store->applied() > 4 * kMiB; }));
+  rig.drain();
+  versions.resize(versions.size() - kPieces);
+  EXPECT_TRUE(onlooker->overwritten == versions);
+}
+
+// staging-always-drains
+TEST_F(Applying, StagingDrainsThoughRecordsNeverStopRushingIn) {
+  machine.timing().disk = 2ms;
+  const Bytes data = pattern(1, 100 * kKiB);
+  bool has_staged = false;
+  for (const Nanos end = world.now() + 5s; world.now() < end;) {
+    while (store->has_room(data.size(), 1)) store->append_write(kLog, 0, data);
+    store->set_apply_limit(store->durable());
+    store->set_spill_limit(store->durable());
+    if (!has_staged && store->staged_bytes() != 0 && store->has_room(1, 1)) {
+      store->append_write(kData, 0, "x");
+      has_staged = true;
+    }
+    world.run_for(200us);
+  }
+  ASSERT_TRUE(has_staged);
+  EXPECT_EQ(read_file("/shard/volumes/data", 0, 1), "x");
+}
+
 TEST_F(Applying, FullDiskPausesItUntilSpaceIsFreed) {
   disk.faults().capacity = disk.bytes_used();
   store->set_apply_limit(write(kLog, 0, "waits"));
