@@ -1,10 +1,10 @@
+#include <malloc.h>
 
 #include <csignal>
 #include <filesystem>
 #include <fstream>
 
 #include "bandwidth/cap_keeper.h"
-#include "cli/allocator.h"
 #include "cli/client_log.h"
 #include "cli/command.h"
 #include "cli/folder_claim.h"
@@ -72,9 +72,12 @@ std::string why_idle(const node::Host& host) {
 }
 
 Status run_node(const NodeOptions& options) {
+  // Batches and large requests come and go many times a second; mapping each anew costs more.
+  mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
+  mallopt(M_TRIM_THRESHOLD, 16 * kMiB);
+
   setup::join_the_block_path();
   TRY(setup::become_service_user(options.config_path));
-  return_memory_in_the_background();
   auto seat = read_seat(options);
   TRY(seat);
   const config::Node self = seat->self();

@@ -18,8 +18,6 @@ namespace {
 constexpr Nanos kLongestDelay = std::chrono::years(100);  // Keeps deadlines from overflowing.
 constexpr Nanos kTaskStretch = 50us;  // Tasks that keep posting tasks let events in this often.
 
-int trial(const char* name) { const char* v = getenv(name); return v ? atoi(v) : 0; }
-const int kOffer = trial("TM_OFFER"), kNoDeliver = trial("TM_NODELIVER"), kEager = trial("TM_EAGER");
 thread_local const EventLoop* running_callbacks_of = nullptr;
 
 // Holds a loop's baton, which it is given locked.
@@ -129,7 +127,7 @@ class EventLoop::Worker final : public env::Worker {
   void run(Callback<> work, Callback<> done) override {
     if (!jobs_->add(std::move(work), std::move(done))) return;
     if (!is_urgent_) return jobs_->leave_to_own_thread();
-    const bool is_offered = (kOffer || jobs_->is_quick()) && running_callbacks_of == &loop_;
+    const bool is_offered = jobs_->is_quick() && running_callbacks_of == &loop_;
     is_offered ? loop_.offers_.push_back(jobs_) : loop_.hand_over(jobs_);
   }
 
@@ -277,7 +275,7 @@ void EventLoop::run_jobs_apart(Jobs jobs) {
     Callback<> report = jobs->run_one();
     if (!jobs->has_more()) jobs.reset();
     if (!report) continue;
-    if (!jobs && !kNoDeliver && baton_.try_lock()) {
+    if (!jobs && baton_.try_lock()) {
       const Turn turn(this, baton_);
       if (is_running_ && !is_stopping_) {
         tasks_.push_back(std::move(report));
@@ -362,8 +360,7 @@ EventLoop::Jobs EventLoop::take_offer() {
 // A timerfd has no slack. Its clock runs at another rate, so an early alarm is simply set again.
 // Setting it can cost as much as a wake-up, so one that has become too early is left to ring.
 void EventLoop::arm_alarm() {
-  if (timers_.empty() || alarm_at_ == timers_.begin()->first) return;
-  if (!kEager && alarm_at_ && alarm_at_ < timers_.begin()->first) return;
+  if (timers_.empty() || (alarm_at_ && alarm_at_ <= timers_.begin()->first)) return;
   alarm_at_ = timers_.begin()->first;
   const Nanos delay = std::max(*alarm_at_ - clock_.steady(), 1ns);
   const itimerspec when{.it_value = {delay / 1s, (delay % 1s).count()}};

@@ -11,10 +11,9 @@ namespace {
 constexpr std::size_t kLanes = 4;
 // Between frames in flight. Each costs a flush and wake-ups, so writes that come together share
 // one.
-const Nanos kStagger = (getenv("TM_STAGGER") ? atoi(getenv("TM_STAGGER")) : 150) * 1us;
-const std::uint64_t kMostFrameBytes = (getenv("TM_FRAME") ? atoi(getenv("TM_FRAME")) : 256) *
-                                      kKiB;  // More is not worth writing three times.
-constexpr Nanos kVouchDelay = 40ms;          // Each word costs a flush.
+constexpr Nanos kStagger = 150us;
+constexpr std::uint64_t kMostFrameBytes = 256 * kKiB;  // More is not worth writing three times.
+constexpr Nanos kVouchDelay = 40ms;                    // Each word costs a flush.
 constexpr Nanos kRetryPause = 100ms;
 
 // Of one write to the ring. Frames that are in flight meanwhile queue behind it.
