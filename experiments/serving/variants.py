@@ -1,23 +1,52 @@
 #!/usr/bin/env python3
-"""run.py 'bench arguments' VARIANT...   A variant is PROGRAM[,ENV=VALUE...][,unreplicated]"""
-import json, os, subprocess, sys, time
-bins=os.getenv("BINS","/dev/shm/serve-bin"); args = sys.argv[1].split()
-for variant in sys.argv[2:]:
+"""Usage: variants.py 'ARGUMENTS OF BENCH' VARIANT...
+
+Prints a line for each variant, which is PROGRAM[,SWITCH=VALUE...][,SERVER]. The programs and
+tidemark-lab are in $BINS. A switch becomes the variable TM_SWITCH. Times are in ms, and processor
+time is in microseconds for a write: the source's, and the others'."""
+
+import json
+import os
+import subprocess
+import sys
+from typing import Any
+
+BINS = os.getenv("BINS", "/dev/shm/serve-bin")
+
+
+def in_words(server: dict[str, Any]) -> str:
+    if "rates" in server:
+        return " | ".join(" ".join(f"{rate / 1e3:.1f}" for rate in row.values())
+                          for row in server["rates"].values())
+    each = server["each_write"]
+    source, every = each["source_cpu_seconds"] * 1e6, each["all_cpu_seconds"] * 1e6
+    times = "/".join(f"{time * 1e3:.2f}" for name, time in server["latency"].items()
+                     if name.endswith("seconds"))
+    line = f"{server['writes_per_second'] / 1e3:.1f}k {times} us={source:.0f}+{every - source:.0f}"
+    if server.get("lag"):
+        line += f" lag={server['lag']['p99_seconds'] * 1e3:.0f} m={server['shards_mirrored']}"
+    if os.getenv("THREADS"):
+        line += "".join(f" {name}:{thread['cpu_seconds'] * 1e6:.1f}"
+                        for name, thread in each["threads"].items() if thread["cpu_seconds"] > 5e-7)
+    return line
+
+
+def measure(variant: str) -> str:
     program, *words = variant.split(",")
-    env, more, server = dict(os.environ), [], "replicated"
-    for w in words:
-        if w[0] == "@": more += ["--set", w[1:]]
-        elif w in ("unreplicated", "nbdkit", "qemu"): server = w
-        else: k, _, v = w.partition("="); env["TM_" + k] = v or "1"
-    began = time.time()
-    r = subprocess.run(["timeout", "-s", "INT", "150", f"{bins}/tidemark-lab", "bench", *args, *more, "--json", "--servers", server, "--node-program", f"{bins}/{program}"], env=env, capture_output=True, text=True)
-    try: s = json.loads(r.stdout)["servers"][server]
-    except Exception: print(variant, "FAILED", (r.stderr + r.stdout)[:300].strip(), flush=True); continue
-    if "each_write" not in s:
-        print(variant, " | ".join(" ".join(f"{x/1e3:.1f}" for x in row.values()) for row in s["rates"].values()), f"m={s.get('shards_mirrored')}" if s.get("shards_mirrored", 3) != 3 else "", flush=True); continue
-    e, l = s["each_write"], s["latency"]
-    line = f"{variant} {s['writes_per_second']/1e3:.1f}k " + "/".join(f"{v*1e3:.2f}" for k,v in l.items() if k.endswith("seconds")) + f" us={e['source_cpu_seconds']*1e6:.0f}+{(e['all_cpu_seconds']-e['source_cpu_seconds'])*1e6:.0f} w={e['wakeups']:.1f}"
-    if s.get("lag"): line += f" lag={s['lag']['p99_seconds']*1e3:.0f}" + (f" m={s['shards_mirrored']}" if s['shards_mirrored'] != s['shards'] else "")
-    if e.get("disk_bytes"): line += f" f={e['flushes']:.1f} {e['disk_bytes']/1e3:.0f}K"
-    if os.getenv("V"): line += f" [{time.time()-began:.0f}s] " + " ".join(f"{k}:{t['cpu_seconds']*1e6:.0f}/{t['wakeups']:.2f}" for k, t in e["threads"].items() if t["cpu_seconds"] > 1e-6)
-    print(line, flush=True)
+    switches, server = {}, "replicated"
+    for word in words:
+        if word in ("unreplicated", "nbdkit", "qemu"):
+            server = word
+        else:
+            name, _, value = word.partition("=")
+            switches["TM_" + name] = value or "1"
+    ran = subprocess.run([f"{BINS}/tidemark-lab", "bench", *sys.argv[1].split(), "--json",
+                          "--servers", server, "--node-program", f"{BINS}/{program}"],
+                         env=os.environ | switches, capture_output=True, text=True)
+    if ran.returncode != 0:
+        return "FAILED " + ran.stderr[:200]
+    return in_words(json.loads(ran.stdout)["servers"][server])
+
+
+for one in sys.argv[2:]:
+    print(one, measure(one), flush=True)

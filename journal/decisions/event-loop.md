@@ -35,3 +35,5 @@ the source's loops took 6.5 to 7.5 cores with no shard mirrored. Rehearsals of m
 ## What failed
 
 Timing beside compilers. Nodes at nice -15 still waited four times as long for a core as they ran.
+
+Slow urgent jobs later lost their way back to the loop too, and io_uring was tried: see [serving](serving.md).
