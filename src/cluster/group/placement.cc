@@ -1,5 +1,7 @@
 #include "group/placement.h"
 
+#include <algorithm>
+
 #include "wire/owners.h"
 
 namespace tidemark::group {
@@ -52,6 +54,22 @@ std::vector<std::string> Placement::neighbours() const {
 }
 
 std::vector<std::string> Placement::peers() const { return peers_of(config_, shard_, owner()); }
+
+// The loss of a rack must not take two voters. With two racks, the home's is the one to spare.
+std::string Placement::third_voter() const {
+  const std::string& site = epoch_.source_site();
+  const std::vector<std::string> copies = config_.copies_of(shard_, site);
+  std::vector<std::string> others = config_.neighbours_of(copies.front(), SIZE_MAX);
+  std::erase(others, copies.back());
+  if (others.empty()) return shard_.home.at(config_.other_site(site));
+  const auto apart = std::ranges::find_if(others, [&](const std::string& other) {
+    const std::string& rack = config_.nodes.at(other).rack;
+    return rack.empty() || std::ranges::none_of(copies, [&](const std::string& copy) {
+             return config_.nodes.at(copy).rack == rack;
+           });
+  });
+  return apart == others.end() ? others.front() : *apart;
+}
 
 std::vector<std::string> peers_of(const config::Config& config, const config::Shard& shard,
                                   const std::string& node) {

@@ -29,6 +29,9 @@ class Placement {
   std::vector<std::string> neighbours() const;
   // Those that keep the notes of its position.
   std::vector<std::string> peers() const;
+  // Who votes on its owner beside its two copies: the same node, whichever of those owns it. In a
+  // site of two it is in the other site.
+  std::string third_voter() const;
 
  private:
   const config::Config& config_;

@@ -12,8 +12,7 @@
 //   source      | is not the owner, and anything else           | Idle, with its data left alone
 //   source      | was handed the shard, and has not served since| Receiving until all is durable,
 //               |                                               | Inheriting, and then Serving.
-//               |                                               | Lost, if it is no local copy,
-//               |                                               | unless Shard finds it reinstated.
+//               |                                               | Lost, if it is no local copy.
 //   source      | served in this epoch                          | Serving, once judged current
 //   source      | is in epoch 1, or has no image of a shard     | Founding, and then Serving
 //               | of which no second copy can have one          |

@@ -8,6 +8,7 @@
 
 #include "admin/seen.h"
 #include "base/join.h"
+#include "group/placement.h"
 #include "site/stored_record.h"
 #include "status/ballot.h"
 #include "status/coverage.h"
@@ -30,6 +31,23 @@ constexpr Nanos kStopRetryDelay = 5ms;
 constexpr std::size_t kMaxEarlyRequests = 1024;
 constexpr Nanos kLongestUncompared = 1500ms;  // For a status that was not asked for by itself.
 constexpr const char* kTrialKey = "trial";
+
+// The shards on which a disk that was used before there were votes has missed none.
+std::vector<std::string> inherited_votes(env::Disk& disk, const config::Config& config,
+                                         const config::Node& self, const wire::Epoch& epoch,
+                                         bool has_shards) {
+  const auto files = disk.list(self.data_dir).value_or(std::vector<std::string>{});
+  if (std::ranges::count(files, "votes") > 0) return {};
+  if (!has_shards && std::ranges::count(files, "notes") == 0) return {};
+  std::vector<std::string> shards;
+  for (const auto& [name, shard] : config.shards) {
+    if (config.has_copy_on(name, self) ||
+        group::Placement(config, epoch, shard).third_voter() == self.name) {
+      shards.push_back(name);
+    }
+  }
+  return shards;
+}
 
 }  // namespace
 
@@ -70,6 +88,15 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
         notes::Notebook::Events{
             is_of_this_site, std::bind_front(&Node::testify, this),
             std::bind_front(&Node::give_word, this),
+            [this](const std::string& shard) { return config_.shards.contains(shard); }});
+    ballot_box_.emplace(
+        env, self_.data_dir + "/votes",
+        inherited_votes(env.disk, config, self_, record().epoch(), !began_empty_),
+        notes::BallotBox::Events{
+            [this]() -> const wire::Epoch& { return record().epoch(); },
+            [this](const std::string& other) {
+              return config_.nodes.contains(other) ? config_.nodes.at(other).site : "";
+            },
             [this](const std::string& shard) { return config_.shards.contains(shard); }});
     room_.emplace(env, self_.data_dir,
                   RoomToKeep::Events{[this] { return unsaved(); },
@@ -141,9 +168,6 @@ void Node::make_shards(bool may_block) {
 mirror::proto::Testimony Node::testify(const mirror::proto::ToNotebook& question) const {
   mirror::proto::Testimony testimony;
   *testimony.mutable_epoch() = record().epoch();
-  // An heir may have told only the other copy, whose news comes by way of the leader.
-  testimony.set_knows_the_owner(config_.source_copies > 1 && membership_->is_informed() &&
-                                !source_ && membership_->problem().empty());
   if (const auto shard = shards_.find(question.shard()); shard != shards_.end()) {
     shard->second->testify(question, testimony);
   } else {  // Its disk may hold a copy that its config has yet to name.

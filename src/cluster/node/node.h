@@ -19,6 +19,7 @@
 #include "node/promotion_hold.h"
 #include "node/room_to_keep.h"
 #include "node/shard.h"
+#include "notes/ballot_box.h"
 #include "notes/notebook.h"
 #include "ship/carrier.h"
 #include "site/membership.h"
@@ -128,6 +129,7 @@ class Node : public nbd::Catalog {
   std::set<std::string> withdrawn_;
   std::multimap<std::string, std::weak_ptr<nbd::Export>> opened_;  // By export.
   std::optional<notes::Notebook> notebook_;                        // With replication.
+  std::optional<notes::BallotBox> ballot_box_;                     // With replication.
   std::optional<LostTime> lost_time_;                              // With replication.
   std::optional<ship::Carrier> carrier_;                           // With replication.
   std::unique_ptr<env::Timer> stop_timer_;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "base/rules.h"
 #include "node/layouts.h"
 #include "ship/layout.h"
 #include "status/problem_code.h"
@@ -115,24 +114,6 @@ std::string Serving::bar_to_handover() const {
   if (volumes_->is_changing() || !state().unzeroed().empty()) return "its volumes are changing";
   // Last, as the leader may lift it.
   return wire::feeds_second_copies(copy_.record, copy_.node.site) ? takeover::kBarUntilRejoin : "";
-}
-
-// The standby takes nothing from an owner once it has stored an heir, so that one never served.
-bool Serving::outbid() {
-  wire::Owner next = copy_.last_move();
-  if (!primary_ || !primary_->has_shipped_past(Lsn{next.began().lsn()}) ||
-      !rule_holds("outbid-a-forgotten-handover")) {
-    return false;
-  }
-  copy_.env.log.warn("{}: stays here, as it has gone past a handover to {} that etcd forgot",
-                     copy_.shard.name, next.node());
-  next.set_node(copy_.node.name);
-  next.set_number(next.number() + 1);
-  wire::SiteRecord& record = *state().mutable_record() = copy_.record;
-  *record.mutable_epoch() = wire::with_move(record.epoch(), copy_.shard.name, next);
-  copy_.learn_soon(record.epoch());
-  copy_.change_role({"the shard is starting again", ESHUTDOWN});
-  return true;
 }
 
 void Serving::hand_over() {

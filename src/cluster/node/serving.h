@@ -36,9 +36,6 @@ class Serving : public Role {
   bool is_present() const { return is_serving() && primary_->is_present(); }
   bool is_handing_over() const { return primary_ && primary_->is_handing_over(); }
   void hand_over();  // It serves again if that does not happen soon.
-  // Keeps the shard, under a higher number, if the record's handover is one that etcd forgot and
-  // that this owner has gone past. If so this role is destroyed.
-  bool outbid();
 
  private:
   Status start_unreplicated();

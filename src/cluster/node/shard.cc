@@ -150,7 +150,6 @@ Status Shard::take(NextRole next) {
     case NextRole::kInheriting:
       return inherit();
     case NextRole::kSteppingDown:
-      if (as<Serving>() != nullptr && as<Serving>()->outbid()) return {};
       if (as<SteppingDown>() == nullptr) become<SteppingDown>(why_not_serving());
       return role().follow();
     case NextRole::kPromoting:
@@ -165,11 +164,6 @@ Status Shard::take(NextRole next) {
       }
       [[fallthrough]];
     case NextRole::kLost:
-      if (is_reinstated(*this)) {  // Its disk is then judged as at any start.
-        *disk.state().mutable_record() = record;
-        change_role(why_not_serving());
-        return {};
-      }
       give_up_as_lost("the promotion");
       return {};
     default:
@@ -498,9 +492,6 @@ void Shard::testify(const mirror::proto::ToNotebook& question,
   }
   if (as<Receiving>() != nullptr && as<Receiving>()->is_settled() && is_local_copy()) {
     *testimony.mutable_as_heir() = as<Receiving>()->readiness();
-    // An heir acts only on its own record. An empty disk may have replaced one that did.
-    testimony.set_knows_the_owner(is_informed &&
-                                  as<Receiving>()->replica().inbox().durable().epoch() == epoch());
   }
   const bool receives = site() == wire::Role::kStandby && epoch() == asked_epoch;
   const standby::Replica* replica = as<Receiving>() != nullptr && as<Receiving>()->has_replica()
@@ -513,9 +504,6 @@ void Shard::testify(const mirror::proto::ToNotebook& question,
   const bool may_miss_a_cut =
       site() == wire::Role::kStandby && epoch() <= asked_epoch && !is_informed;
   testimony.set_is_incomplete((receives && !can_look) || (has_nothing && may_miss_a_cut));
-  if (site() == wire::Role::kSource && epoch() == asked_epoch && last_move().number() != 0) {
-    testify_to_handover(*this, question, testimony);
-  }
   if (!can_look) return;
   testimony.set_knows_of_a_cut(wire::last_commit_with(record, shard.name) != 0);
   const ship::proto::Progress& held = replica->inbox().durable();

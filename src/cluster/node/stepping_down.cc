@@ -3,45 +3,8 @@
 #include "base/rules.h"
 #include "node/far_data.h"
 #include "node/promoted_place.h"
-#include "status/problem_code.h"
 
 namespace tidemark::node {
-
-void testify_to_handover(Copy& copy, const mirror::proto::ToNotebook& question,
-                         mirror::proto::Testimony& testimony) {
-  const proto::ShardState& state = copy.disk.state();
-  const bool is_open = copy.disk.is_open();
-  if (!copy.is_owner()) {
-    const bool may_object = !is_open || state.served_epoch() == copy.epoch();
-    if (may_object && !question.will_tell()) testimony.set_is_incomplete(true);
-    return;
-  }
-  wire::Owner next = copy.last_move();
-  next.set_number(next.number() + 1);
-  if (!question.has_sample() || question.owner_number() != next.number()) return;
-  if (!is_open) return testimony.set_is_incomplete(true);
-  // An owner journals a note before its first answer. An empty disk may have replaced one that did.
-  const Lsn head = copy.disk.store().head();
-  const bool may_have_served =
-      head == Lsn{} || (state.served_epoch() != 0 && head != Lsn{next.began().lsn()});
-  // The operator has then given the old owner's writes up.
-  const bool is_restored = copy.disk.is_half_rebuilt() || state.epoch_begin() > next.began().lsn();
-  if (is_restored || copy.other_copy().empty() ||
-      (may_have_served && !question.has_served_since())) {
-    return;
-  }
-  testimony.set_is_incomplete(true);
-  if (may_have_served && state.lost().empty()) return;  // It has yet to read that note.
-  next.set_node(copy.other_copy());
-  copy.events.on_higher_epoch(wire::with_move(copy.record.epoch(), copy.shard.name, next));
-}
-
-bool is_reinstated(const Copy& copy) {
-  const proto::ShardState& state = copy.disk.state();
-  return copy.last_move().number() != 0 && state.served_epoch() == copy.epoch() &&
-         !state.lacks_served_writes() &&
-         copy.disk.store().has_in_history(ship::from_wire(copy.last_move().began()));
-}
 
 bool SteppingDown::has_exactly(const store::Position& seal) const {
   auto is_unchanged = [&](const ship::proto::Volume& volume) {
@@ -57,23 +20,7 @@ bool SteppingDown::has_only_part_of(const store::Position& seal) const {
          store().position(store().head()).incarnation == seal.incarnation;
 }
 
-bool SteppingDown::objects() {
-  const store::Position seal = ship::from_wire(copy_.last_move().began());
-  if (state().served_epoch() == 0 || state().lacks_served_writes() || store().head() <= seal.lsn ||
-      !store().has_in_history(seal) || !rule_holds("object-to-a-forgotten-handover")) {
-    return false;
-  }
-  if (!objection_) {
-    objection_.emplace(
-        copy_.env, store(), copy_.shard.name, copy_.record.epoch(),
-        takeover::Objection::Events{[this] { copy_.settle_soon(); },
-                                    [this](const wire::Epoch& later) { copy_.learn_soon(later); }});
-  }
-  return !objection_->is_overruled();
-}
-
 Status SteppingDown::follow() {
-  if (objects()) return {};
   has_begun_ = true;
   record_ = copy_.record;
   if (!copy_.take_store()) return {};
@@ -104,18 +51,6 @@ Status SteppingDown::follow() {
     append_note();
   }));
   return {};
-}
-
-void SteppingDown::describe(const wire::SiteRecord& known,
-                            admin::proto::ShardStatus& status) const {
-  if (has_begun_ || !objection_ || !objection_->asks_the_heir())
-    return Role::describe(known, status);
-  status::set_problem(
-      status,
-      {status::Code::kHandover,
-       fmt::format("{} has taken writes after a handover to {} that etcd forgot, and serves again "
-                   "once that node answers. Start it, on an empty disk if necessary",
-                   copy_.node.name, copy_.last_move().node())});
 }
 
 void SteppingDown::append_note() {

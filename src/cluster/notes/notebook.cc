@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
+#include "env/whole_file.h"
 #include "mirror/checked_file.h"
 #include "wire/owners.h"
 
@@ -14,17 +15,6 @@ constexpr std::uint32_t kFileFormat = 1;
 constexpr Nanos kSaveInterval = 1s;
 constexpr std::uint64_t kMaxFileBytes = 16 * kMiB;
 constexpr int kMaxNotes = 1 << 16;
-
-// A power cut leaves the old file or the new one.
-Status replace_file(env::Disk& disk, const std::string& path, ByteView content) {
-  const auto file = disk.open(path + ".new", env::OpenMode::kCreate);
-  TRY(file);
-  TRY((*file)->write(0, content));
-  TRY((*file)->resize(content.size()));
-  TRY((*file)->sync());
-  TRY(disk.rename(path + ".new", path));
-  return disk.sync_folder(path.substr(0, path.rfind('/')));
-}
 
 bool is_before(const mirror::proto::Note& a, const mirror::proto::Note& b) {
   return std::pair(a.epoch(), a.position().lsn()) < std::pair(b.epoch(), b.position().lsn());
@@ -79,9 +69,6 @@ bool Notebook::is_node(wire::CallerId caller, bool of_this_site) const {
 }
 
 void Notebook::answer(wire::CallerId caller, const mirror::proto::ToNotebook& question) {
-  if (question.has_sample() && question.owner_number() != 0 && !is_node(caller, true)) {
-    return callers_.drop(caller);
-  }
   mirror::proto::Testimony testimony = events_.testify(question);
   const bool is_superseded =
       testimony.epoch().number() == question.epoch() &&
@@ -212,7 +199,7 @@ void Notebook::save() {
   worker_->compute(
       [&disk = env_.disk, path = path_,
        content = mirror::with_checksum(notes_.SerializeAsString())] {
-        return replace_file(disk, path, content);
+        return env::replace_file(disk, path, content);
       },
       [this, owed = std::exchange(owed_receipts_, {})](const Status& saved) {
         is_saving_ = false;

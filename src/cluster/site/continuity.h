@@ -23,7 +23,8 @@ class Doubt {
   Doubt(const proto::Continuity& noted, env::Revision its_revision);
 
   bool is_noted() const { return break_at_.has_value(); }
-  bool is_vouched_for() const { return is_vouched_for_; }
+  // Whatever the operator vouches for.
+  bool is_unbroken_since(env::Revision then) const { return break_at_ && then > *break_at_; }
   // Whether a key that was written then may have had later values. So may an absent one.
   bool covers(env::Revision written_at) const;
 

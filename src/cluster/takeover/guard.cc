@@ -72,11 +72,30 @@ Guard::Guard(env::Env env, store::Store& store, cut::Budget& budget, Options opt
              }),
       timer_(env.loop.timer([this] { step(); })) {
   timer_->set(0ns);
-  ask_for_title();
+  doubt_title();
 }
 
-void Guard::ask_for_title() {
-  if (rule_holds("ask-for-the-title")) title_ = events_.ask_for_title([this] { timer_->set(0ns); });
+void Guard::doubt_title() {
+  claim_.reset();
+  has_title_ = !events_.may_have_an_heir() || !rule_holds("claim-before-answering");
+}
+
+// A handover goes by the voters that the key names, so new ones are asked only once it does.
+void Guard::tend_claim() {
+  const std::vector<std::string>& voters = options_.poll.voters;
+  if (claim_ || voters.empty() || !adopted_ || is_displaced_ || sealing_since_) return;
+  const mirror::proto::HeirTerms& named = key_.value().heir_terms();
+  if (!registered_.empty() && (named.heir() != voters[1] || named.third() != voters[2])) return;
+  auto on_holds = [this] {
+    has_title_ = true;
+    timer_->set(0ns);
+  };
+  claim_ = std::make_unique<Claim>(
+      env_, options_.poll, key_.entry().revision,
+      Claim::Events{[this] { return !has_title_; },
+                    [this] { return has_title_ && has_lease(false); }, events_.has_operators_word,
+                    on_holds, [this](mirror::proto::Win win) { won_ = std::move(win); },
+                    std::ref(events_.on_superseded)});
 }
 
 // The leader leaves the run as it is. An etcd that went back shows an earlier run, and serial.
@@ -110,7 +129,8 @@ bool Guard::mirrors_before_unsealing() const {
 
 void Guard::set_options(Options options) {
   if (options.terms != options_.terms) trail_.reset();
-  if (!options.has_local_copy) title_.reset();  // Nobody would answer it any more.
+  if (options.poll.voters != options_.poll.voters) claim_.reset();
+  has_title_ |= options.poll.voters.empty();
   options_ = std::move(options);
   neighbours_.set_options(options_.neighbours);
 }
@@ -149,7 +169,7 @@ void Guard::pin_unsent() {
 bool Guard::advance() {
   pin_unsent();
   if (is_displaced_ && rule_holds("unseal-before-answering")) return false;
-  if (!has_title()) return false;
+  if (!has_title_) return false;
   Lsn limit = store_.durable();
   auto wait_for = [&](const mirror::Links& links) {
     if (binds(links) && (rule_holds("alone-before-answering") || count_open(links) > 0)) {
@@ -187,7 +207,7 @@ bool Guard::has_lease(bool needs_open_link) const {
 bool Guard::check_lease(mirror::Round round) {
   auto vouches = [round](const auto& link) { return link->vouched_for() >= round; };
   const bool has_it =
-      (is_granted(vouches) || !rule_holds("a-read-asks-a-neighbour")) && has_lease() && has_title();
+      (is_granted(vouches) || !rule_holds("a-read-asks-a-neighbour")) && has_lease() && has_title_;
   is_lease_awaited_ |= !has_it;
   return has_it;
 }
@@ -225,6 +245,7 @@ void Guard::step() {
   const bool may_mirror = !behind_until_ && (!is_displaced_ || mirrors_before_unsealing()) &&
                           !is_aside_ && !sealing_since_;
   neighbours_.tend(may_mirror ? std::optional(begin) : std::nullopt, needed_links());
+  tend_claim();
   sealing_since_ ? step_sealing() : change_key();
   const bool is_alone = !is_displaced_ && needed_links().empty() && neighbours_.all().empty();
   if (on_alone_ && is_alone) env_.loop.post(lifetime_.guard(std::exchange(on_alone_, {})));
@@ -397,14 +418,20 @@ mirror::Links Guard::wanted_links() {
 }
 
 bool Guard::is_key_outdated() const {
+  if (key_.value().won().SerializeAsString() != won_.SerializeAsString()) return true;
   return !registered_.empty() &&
          (key_.entry().revision == doubted_at_ || key_.value().heir_terms().SerializeAsString() !=
                                                       events_.heir_terms().SerializeAsString());
 }
 
 void Guard::change_key() {
-  if (is_superseded()) return;
   const Nanos now = env_.clock.steady();
+  if (is_superseded()) {
+    // The voters may yet refuse that handover.
+    const bool is_open = key_.value().state() == mirror::ShardKey::HANDING_OVER && !is_claimed_;
+    if (is_open && !is_busy_ && now >= next_read_) read();
+    return;
+  }
   const mirror::Links wanted = wanted_links();
   const bool holds_spent_tails =
       key_.value().trail().earlier_size() > (trail_ ? trail_->earlier_tails() : 0);
@@ -483,6 +510,11 @@ void Guard::read() {
 void Guard::read_doubt() {
   auto note = [this, written_at = key_.entry().revision](const Result<site::Doubt>& doubt) {
     if (doubt && doubt->covers(written_at)) doubted_at_ = written_at;
+    // With a new claim, it will need no voter until the next break.
+    if (doubt && claim_ && has_title_ && doubt->is_unbroken_since(written_at) &&
+        !doubt->is_unbroken_since(claim_->made_at())) {
+      claim_.reset();
+    }
   };
   site::read_noted_doubt(env_.etcd, lifetime_.guard(note));
 }
@@ -492,6 +524,7 @@ void Guard::write(mirror::ShardKey::State state, mirror::Links links, Lsn end) {
   next.set_serial(serial_ + 1);
   next.set_run(run_);
   next.set_state(state);
+  if (won_.claim() != 0) *next.mutable_won() = won_;
   *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
   if (state != mirror::ShardKey::ALONE) {
     next.set_mandate(
@@ -540,11 +573,12 @@ void Guard::adopt() {
                   shard_key.epoch() >= options_.epoch;
   is_displaced_ |= !is_of_this_owner || is_claimed_;
   if (!is_own) registered_.clear();
-  if (is_displaced_) {
-    title_.reset();
-  } else if (!had_lease && !sealing_since_) {
-    ask_for_title();
+  // A revision says nothing across a value that may be from a backup.
+  if (is_displaced_ || shard_key.run() != run_ || shard_key.serial() <= serial_) {
+    claim_.reset();
+    won_ = shard_key.epoch() == options_.epoch ? shard_key.won() : mirror::proto::Win{};
   }
+  if (!is_displaced_ && !had_lease && !sealing_since_) doubt_title();
   if ((is_displaced_ || !adopted_) && is_of_this_owner) inherit_trail(shard_key);
   serial_ = std::max(serial_, shard_key.serial());
   adopted_ = {key_.entry(), shard_key};

@@ -6,15 +6,15 @@
 // all. While a value of somebody else's stands, answerable() does not move. A later owner's
 // value is never replaced, nor a later run's. If a swap came when it had no lease, the shard may
 // have been handed over and etcd have forgotten that, so it then answers nothing until its
-// takeover/title.h is clear.
+// takeover/claim.h holds.
 #pragma once
 
 #include "mirror/neighbours.h"
 #include "mirror/pulse.h"
 #include "mirror/trail.h"
+#include "takeover/claim.h"
 #include "takeover/disk_watch.h"
 #include "takeover/held_tail.h"
-#include "takeover/title.h"
 #include "wire/register.h"
 
 namespace tidemark::takeover {
@@ -27,7 +27,8 @@ class Guard {
     std::uint64_t terms = 0;       // By sum_of().
     std::uint64_t tail_bytes = 0;  // It goes alone when the standby is further behind than this.
     Nanos read_interval{};         // Bounds how long a change that others made goes unnoticed.
-    bool has_local_copy = false;
+    // Its voters are the owner, the local copy and the third, or none if it has no local copy.
+    notes::Poll::Question poll;
     wire::Owner owner;
     std::string folder;  // The store's.
   };
@@ -46,8 +47,9 @@ class Guard {
     Callback<> on_keeping_up;
     std::function<std::optional<Lsn>()> local_copy_needs;  // The tails keep all from there on.
     std::function<mirror::proto::HeirTerms()> heir_terms;
-    // Null if the shard cannot have been handed over.
-    std::function<std::unique_ptr<Title>(Callback<> on_clear)> ask_for_title;
+    std::function<bool()> may_have_an_heir;    // Asked whenever it has been without a lease.
+    std::function<bool()> has_operators_word;  // As in Claim, like on_superseded.
+    Callback<const wire::Epoch&> on_superseded;
     std::function<Lsn()> answered_up_to;
     // A restore, or another machine under this node's name, has changed the key. This is final.
     Callback<> on_claimed;
@@ -71,12 +73,11 @@ class Guard {
   bool is_mirrored() const;
   // Every answer waits for a neighbour's tail. If not, it needs notes/receipts.h.
   bool rests_on_tails() const;
-  std::optional<Lsn> last_delivered() const { return last_delivered_; }
   // Whether the key has a value that allows that, or may get one from a swap in doubt.
   bool may_be_handed_over() const;
-  std::string title_problem() const { return title_ ? title_->problem() : ""; }
+  std::string claim_problem() const { return claim_ ? claim_->problem() : ""; }
   const std::string& etcd_problem() const { return key_.problem(); }
-  bool takes_writes() const { return is_present_ && has_title() && !disk_.holds_writes(); }
+  bool takes_writes() const { return is_present_ && has_title_ && !disk_.holds_writes(); }
   // Why a crash would now stall the recovery point. Empty if it would not.
   std::string exposure() const;
   std::string obstacle_after_a_loss()
@@ -122,8 +123,8 @@ class Guard {
   bool has_lease(bool needs_open_link = true) const;
   bool is_granted(const auto& grants) const;
   bool is_by_another_run(const mirror::ShardKey& key) const;
-  bool has_title() const { return !title_ || title_->is_clear(); }
-  void ask_for_title();
+  void doubt_title();
+  void tend_claim();
   bool is_superseded() const;
   mirror::Links needed_links() const;
   bool was_just_away() const { return pulse_.last_gap() >= mirror::kChannel.silence_limit; }
@@ -181,8 +182,10 @@ class Guard {
   bool has_links_backlog_ = false;  // It arose while no neighbour could ship either.
   DiskWatch disk_{store_, env_.disk, options_.folder};
   std::optional<Lsn> last_delivered_;  // It outlasts the sender.
-  std::unique_ptr<Title> title_;
-  bool has_named_an_heir_ = false;  // With no bar, in the key or in a swap in doubt.
+  bool has_title_ = true;              // It knows that the shard has not been handed over.
+  std::unique_ptr<Claim> claim_;       // Since the last value of the key that was not its own.
+  mirror::proto::Win won_;             // For the key.
+  bool has_named_an_heir_ = false;     // With no bar, in the key or in a swap in doubt.
   mirror::ShardKey::Cause cause_ = mirror::ShardKey::HUNG_DISK;  // Of a seal that it writes.
   bool is_claimed_ = false;
   bool is_present_ = true;

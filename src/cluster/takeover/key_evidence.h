@@ -7,18 +7,26 @@
 
 namespace tidemark::takeover {
 
-// `done` gets whether it is doubted. `lifetime` guards that, and must end with `key`.
-inline void read_key_as_evidence(env::Etcd& etcd, wire::Register<mirror::ShardKey>& key,
-                                 const Lifetime& lifetime, Callback<Result<bool>> done) {
+// `done` gets the doubt that applies to `key`. `lifetime` guards that, and must end with `key`.
+inline void read_key_with_doubt(env::Etcd& etcd, wire::Register<mirror::ShardKey>& key,
+                                const Lifetime& lifetime, Callback<Result<site::Doubt>> done) {
   auto read = [&key](Callback<> then) {
     key.read([then = std::move(then)](const Status&) mutable { then(); });
   };
+  auto check = [&key, done = std::move(done)](const Result<site::Doubt>& doubt) mutable {
+    doubt && !key.is_known() ? done(fail("{}", key.problem())) : done(doubt);
+  };
+  site::read_as_evidence(etcd, lifetime.guard(read), lifetime.guard(std::move(check)));
+}
+
+// The same, but `done` gets whether the key's value is doubted.
+inline void read_key_as_evidence(env::Etcd& etcd, wire::Register<mirror::ShardKey>& key,
+                                 const Lifetime& lifetime, Callback<Result<bool>> done) {
   auto judge = [&key, done = std::move(done)](const Result<site::Doubt>& doubt) mutable {
     if (!doubt) return done(std::unexpected(doubt.error()));
-    if (!key.is_known()) return done(fail("{}", key.problem()));
     done(doubt->covers(mirror::KeyState{key.entry(), key.value()}.rests_on()));
   };
-  site::read_as_evidence(etcd, lifetime.guard(read), lifetime.guard(std::move(judge)));
+  read_key_with_doubt(etcd, key, lifetime, std::move(judge));
 }
 
 }  // namespace tidemark::takeover

@@ -17,6 +17,7 @@ class StandIn {
     std::string local_copy;          // Empty if it has none, or if that is the standby.
     std::string owner;
     std::set<std::string> companions;  // As in group/companions.h, if it has a local copy.
+    std::string third_voter;           // Likewise.
   };
 
   // `seal` has been read from etcd. `on_end` is SealWatch's.

@@ -4,8 +4,9 @@
 
 namespace tidemark::takeover {
 namespace {
-constexpr Nanos kWordLasts = 30s;  // A shard that it releases may take a while to start.
-}
+constexpr Nanos kWordLasts = 30s;      // A shard that it releases may take a while to start.
+constexpr Nanos kLeadersTurn = 500ms;  // To have a handover decided. Rivals would only slow it.
+}  // namespace
 
 Station::Station(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, std::string node,
                  const std::string& data_dir, Group group, Callback<wire::Epoch> on_move)
@@ -29,6 +30,7 @@ void Station::take_operators_word() { trusted_until_ = env_.clock.steady() + kWo
 
 // The order is repeated, and slow calls must get to their end.
 void Station::trust_etcd() {
+  etcd_trusted_until_ = env_.clock.steady() + kWordLasts;
   if (!vouching_ || vouching_->has_ended())
     vouching_.emplace(env_, env_.clock.steady() + kWordLasts);
 }
@@ -46,21 +48,57 @@ void Station::set_leader(const std::string& leader) {
 void Station::set_group(Group group) {
   const bool leads = std::exchange(takeover_leader_, nullptr) != nullptr;
   group_ = std::move(group);
+  end_successions();
   keeper_.set_site_nodes(group_.site_nodes);
   if (leads) set_leader(node_);
 }
 
 void Station::set_owners(Group group) {
   group_ = std::move(group);
+  end_successions();
   if (takeover_leader_) takeover_leader_->on_owners();
 }
 
+// Only an heir that has been decided writes its key.
 void Station::note_owner(const std::string& shard, const mirror::ShardKey& shard_key) {
-  const wire::Epoch& epoch = group_.shards.at(shard).terms.epoch;
-  if (!wire::is_later(mirror::owner_in(shard_key, group_.epoch), wire::last_move(epoch, shard)))
-    return;
-  env_.loop.post(news_.guard(
-      [this, news = wire::with_move(epoch, shard, shard_key.owner())] { on_move_(news); }));
+  const StandIn::Shard& configured = group_.shards.at(shard);
+  const wire::Epoch& epoch = configured.terms.epoch;
+  const wire::Owner& heir = mirror::owner_in(shard_key, group_.epoch);
+  if (!wire::is_later(heir, wire::last_move(epoch, shard))) return;
+  if (shard_key.state() != mirror::ShardKey::HANDING_OVER || !rule_holds("vote-on-a-handover")) {
+    return spread(wire::with_move(epoch, shard, heir));
+  }
+  if (const auto last = successions_.find(shard); last != successions_.end()) {
+    if (!last->second.has_ended() && wire::same(last->second.heir(), heir)) return;
+    successions_.erase(last);
+  }
+  const mirror::proto::HeirTerms& named = shard_key.heir_terms();
+  // Releases up to 0.2.1 named no third.
+  const std::string& third = named.third().empty() ? configured.third_voter : named.third();
+  successions_.try_emplace(shard, env_,
+                           notes::Poll::Question{shard, epoch, {heir.node(), named.heir(), third}},
+                           heir, takeover_leader_ ? 0ns : kLeadersTurn,
+                           Succession::Events{std::bind_front(&Station::spread, this),
+                                              [this] { return has_operators_word(); }});
+}
+
+void Station::spread(const wire::Epoch& later) {
+  env_.loop.post(news_.guard([this, later] { on_move_(later); }));
+}
+
+void Station::end_successions() {
+  std::erase_if(successions_, [this](const auto& entry) {
+    const auto& [shard, succession] = entry;
+    return !group_.shards.contains(shard) ||
+           !wire::is_later(succession.heir(),
+                           wire::last_move(group_.shards.at(shard).terms.epoch, shard));
+  });
+}
+
+void Station::note_own_key(const std::string& shard, const mirror::ShardKey& shard_key) {
+  note_key(shard, shard_key);
+  if (const auto open = successions_.find(shard); open != successions_.end())
+    open->second.contest();
 }
 
 void Station::set_present(const std::string& shard, bool is_present) {
@@ -89,7 +127,14 @@ void Station::on_change() {
 }
 
 std::vector<AbsentShard> Station::absent_shards() const {
-  return takeover_leader_ ? takeover_leader_->absent_shards() : std::vector<AbsentShard>{};
+  if (!takeover_leader_) return {};
+  std::vector<AbsentShard> shards = takeover_leader_->absent_shards();
+  for (AbsentShard& shard : shards) {
+    const auto open = successions_.find(shard.name);
+    if (open == successions_.end() || open->second.problem().empty()) continue;
+    shard.handover = {.obstacle = open->second.problem()};
+  }
+  return shards;
 }
 
 }  // namespace tidemark::takeover

@@ -5,6 +5,7 @@
 
 #include "mirror/tail_keeper.h"
 #include "site/continuity_keeper.h"
+#include "takeover/succession.h"
 #include "takeover/takeover_leader.h"
 
 namespace tidemark::takeover {
@@ -12,7 +13,7 @@ namespace tidemark::takeover {
 class Station {
  public:
   // Fenced tails are kept in `data_dir`. `cuts` outlives this. `on_move` gets the epoch with an
-  // owner that a key has named, in a turn of its own.
+  // owner that has been decided, in a turn of its own.
   Station(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, std::string node,
           const std::string& data_dir, Group group, Callback<wire::Epoch> on_move);
 
@@ -24,9 +25,11 @@ class Station {
   void set_lost(const std::string& shard, bool is_lost);
   void note_keeping_up() { keeper_.note_keeping_up(); }
   void note_key(const std::string& shard, const mirror::ShardKey& shard_key);
+  void note_own_key(const std::string& shard, const mirror::ShardKey& shard_key);  // As its owner.
   void trust_etcd();  // The operator says that it has forgotten nothing of a node that is away.
   void take_operators_word();  // That no other node or site serves in its place.
   bool has_operators_word() const { return env_.clock.steady() < trusted_until_; }  // Of late.
+  bool has_word_for_etcd() const { return env_.clock.steady() < etcd_trusted_until_; }
   // Of the same epoch. A takeover leader begins anew, as at a new leader.
   void set_group(Group group);
   void set_owners(
@@ -41,6 +44,8 @@ class Station {
  private:
   void on_change();
   void note_owner(const std::string& shard, const mirror::ShardKey& shard_key);
+  void spread(const wire::Epoch& later);
+  void end_successions();
 
   env::Env env_;
   cut::Cuts& cuts_;
@@ -49,6 +54,8 @@ class Station {
   Group group_;
   Callback<wire::Epoch> on_move_;
   Nanos trusted_until_ = Nanos::min();
+  Nanos etcd_trusted_until_ = Nanos::min();
+  std::map<std::string, Succession> successions_;  // By shard.
   std::set<std::string> present_;
   std::set<std::string> lost_;
   mirror::proto::Report report_;

@@ -4,7 +4,6 @@
 #include "mirror/trail.h"
 #include "notes/note_client.h"
 #include "ship/voucher.h"
-#include "takeover/key_evidence.h"
 
 namespace tidemark::takeover {
 namespace {
@@ -30,22 +29,8 @@ bool TailRecovery::is_own(const mirror::ShardKey& key) const {
   return wire::same(mirror::owner_in(key, terms_.epoch.number()), owner());
 }
 
-void TailRecovery::claim_soon() {
-  if (awaits_accession_) timer_->set(0ns);
-}
-
 void TailRecovery::read() {
-  awaits_accession_ = false;
-  if (!has_inherited()) return key_.read([this](const Status&) { on_key(); });
-  read_key_as_evidence(env_.etcd, key_, lifetime_, [this](const Result<bool>& is_doubted) {
-    if (!is_doubted) return timer_->set(kRetryDelay);
-    is_doubted_ = *is_doubted;
-    on_key();
-  });
-}
-
-bool TailRecovery::has_inherited() const {
-  return owner().number() != 0 && store_.head() == Lsn{owner().began().lsn()};
+  key_.read([this](const Status&) { on_key(); });
 }
 
 void TailRecovery::on_key() {
@@ -53,6 +38,10 @@ void TailRecovery::on_key() {
   const mirror::ShardKey& shard_key = key_.value();
   has_heard_its_tails_ = false;
   if (wire::is_later(mirror::owner_in(shard_key, terms_.epoch.number()), owner())) {
+    if (shard_key.state() == mirror::ShardKey::HANDING_OVER) {
+      events_.on_proposed_heir(shard_key);
+      return timer_->set(kRetryDelay);
+    }
     finish();
     return events_.on_superseded(shard_key.owner());
   }
@@ -204,10 +193,6 @@ void TailRecovery::claim() {
   if (store_.durable() < store_.head()) return timer_->set(kSyncWait);
   if (!events_.may_unseal()) return finish();
   const bool is_forgotten = !is_own(key_.value());
-  awaits_accession_ =
-      has_inherited() && (is_forgotten || key_.value().state() == mirror::ShardKey::HANDING_OVER) &&
-      rule_holds("the-standby-stores-an-heir") && !events_.has_acceded(is_forgotten || is_doubted_);
-  if (awaits_accession_) return timer_->set(kRetryDelay);
   const bool stays_sealed = may_stay_sealed();
   if (stays_sealed && key_.value().state() == mirror::ShardKey::SEALED) {
     return come_home();

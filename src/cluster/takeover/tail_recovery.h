@@ -6,8 +6,8 @@
 //   ALONE, absent, or of an older epoch | needs nothing
 //   MIRRORED or TAKING_OVER             | gets what the neighbours hand over within a second
 //   SEALED                              | holds all up to the seal, while a neighbour may have it
-//   HANDING_OVER, or an earlier owner's | if it has just inherited: waits for takeover/accession.h
-//   a later owner's                     | gives up
+//   HANDING_OVER, or an earlier owner's | needs nothing
+//   a later owner's                     | gives up, once the voters have decided that
 //
 // etcd may have forgotten a takeover, so it also gets what is in the fenced tails of its peers.
 // The new key keeps the last one's tails on its trail. A disk that lacks what it had once made
@@ -33,8 +33,7 @@ class TailRecovery {
     std::function<std::vector<mirror::proto::Tail>()>
         fenced_tails;                  // As its peers have told of them.
     std::function<bool()> may_unseal;  // It has all that it can get. False ends it too.
-    // Asked of an heir until it is true, and again at each claim_soon().
-    std::function<bool(bool is_forgotten)> has_acceded;
+    Callback<const mirror::ShardKey&> on_proposed_heir;  // Again and again.
     Callback<> on_home;
     Callback<wire::Owner> on_superseded;
     Callback<std::string> on_lacks;  // With who knows of a position that the disk lacks.
@@ -47,7 +46,6 @@ class TailRecovery {
                std::vector<std::string> peers, Events events);
 
   void on_store_progress();
-  void claim_soon();
   const std::string& etcd_problem() const { return key_.problem(); }
   std::string problem() const;
   std::optional<env::Entry> standing_seal() const;  // Once it is home.
@@ -69,7 +67,6 @@ class TailRecovery {
   void accuse(const std::string& who);
   bool lacks_sealed_records() const;
   ship::VolumeSizes open_volumes() const;
-  bool has_inherited() const;
 
   env::Env env_;
   store::Store& store_;
@@ -85,8 +82,6 @@ class TailRecovery {
   bool is_putting_back_ = false;      // The store writes as that incarnation.
   bool has_heard_its_tails_ = false;  // All that the key names.
   bool awaits_store_ = false;
-  bool awaits_accession_ = false;
-  bool is_doubted_ = false;  // The key, by site/continuity.h. Only an heir finds that out.
   std::unique_ptr<env::Timer> timer_;
   LastSecret last_secret_;
   Lifetime lifetime_;

@@ -88,7 +88,8 @@ const wire::Owner& TakeoverLeader::owner_of(const std::string& shard) const {
 
 void TakeoverLeader::on_owners() {
   for (auto& [shard, state] : cases_) {
-    if (wire::same(state.key.shard_key.owner(), owner_of(shard))) continue;
+    const bool is_same = wire::same(state.key.shard_key.owner(), owner_of(shard));
+    if (is_same != state.is_undecided) continue;
     state.collector.reset();
     state.stand_in.reset();
   }
@@ -150,7 +151,12 @@ void TakeoverLeader::act(const std::string& shard, Case& absent) {
   mirror::ShardKey shard_key = absent.key.shard_key;
   if (shard_key.epoch() != group_.epoch || shard_key.is_void()) return;
   // A later owner has other peers, and on_owners() follows. An earlier one's value is stale.
-  if (!wire::same(shard_key.owner(), owner_of(shard))) return;
+  // The cuts must not wait for a vote that takes long.
+  const bool is_undecided = shard_key.state() == mirror::ShardKey::HANDING_OVER &&
+                            wire::is_later(shard_key.owner(), owner_of(shard)) &&
+                            env_.clock.steady() - absent.key_since >= kLookInterval;
+  if (!wire::same(shard_key.owner(), owner_of(shard)) && !is_undecided) return;
+  absent.is_undecided = is_undecided;
   const StandIn::Shard& configured = group_.shards.at(shard);
   const auto orphaned = std::ranges::count_if(
       shard_key.tails(), [this](const auto& tail) { return orphans_.contains(tail.id()); });

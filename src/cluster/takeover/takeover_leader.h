@@ -61,6 +61,7 @@ class TakeoverLeader {
     Nanos ordered_until = Nanos::min();
     std::uint64_t highest_serial = 0;
     bool is_writing = false;
+    bool is_undecided = false;  // Its stand-in began before the voters had decided its key's heir.
     bool is_checking_config = false;
     env::Revision config_suits{};  // The seal since which this node's was found late enough.
     std::string config_problem;

@@ -20,6 +20,7 @@ ShardKey alone_after(const ShardKey& last, std::uint64_t epoch, const wire::Owne
   next.set_epoch(epoch);
   next.set_serial(last.serial() + 1);
   if (owner.number() != 0) *next.mutable_owner() = owner;
+  if (last.epoch() == epoch && last.has_won()) *next.mutable_won() = last.won();
   return next;
 }
 

@@ -91,6 +91,7 @@ void Primary::follow_config() {
 void Primary::follow_standby() {
   if (site_ == nullptr) return;
   heir_ = placement_of(*site_, terms_).lasting_copy();
+  third_voter_ = heir_.empty() ? "" : placement_of(*site_, terms_).third_voter();
   if (guard_) guard_->set_options(guard_options());
   const rejoin::Interim& interim = site_->interim();
   outbox_->set_keeps_changes(interim.awaits_rejoin());
@@ -128,7 +129,7 @@ StartCheck::Site Primary::start_check_site() const {
           etcd_interval(config, kShortestNoteInterval),
           site_->node().site,
           config.other_site(site_->node().site),
-          may_move ? config.partner_of(config.shards.at(terms_.shard), site_->node()) : "",
+          may_move,
           has_other_machines(config, site_->node())};
 }
 
@@ -155,6 +156,9 @@ void Primary::seek_start_check(const Options& options) {
           std::move(events_.on_short), [this] { return frontend_ && guard_->check_lease(); },
           [this] {
             if (frontend_) frontend_->on_store_progress();
+          },
+          [this](const mirror::ShardKey& key) {
+            site_->station().note_own_key(terms_.shard, key);
           }});
 }
 
@@ -185,7 +189,7 @@ void Primary::on_home() {
             }
             has_bequeathed_ |= key.state() == mirror::ShardKey::MIRRORED &&
                                key.heir_terms().bar_ends_with_rejoin();
-            site_->station().note_key(terms_.shard, key);
+            site_->station().note_own_key(terms_.shard, key);
           },
           [this] {
             return sender_ && sender_->awaits_disk() ? std::optional(gate_.answerable())
@@ -196,7 +200,9 @@ void Primary::on_home() {
           [this] { return sender_ && sender_->is_held_by_the_link(); },
           [this] { site_->station().note_keeping_up(); },
           [this] { return local_feed_ ? local_feed_->needs_from() : std::nullopt; },
-          [this] { return heir_terms(); }, std::bind_front(&Primary::ask_for_title, this),
+          [this] { return heir_terms(); }, [this] { return may_have_an_heir(); },
+          [this] { return site_->station().has_word_for_etcd(); },
+          [this](const wire::Epoch& later) { events_.on_higher_epoch(later); },
           [this] { return gate_.answerable(); }, [this] { events_.on_claimed(); }});
   if (const auto seal = start_check_->standing_seal()) guard_->begin_under(*seal);
 }
@@ -217,7 +223,9 @@ takeover::Guard::Options Primary::guard_options() const {
       .tail_bytes =
           kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
       .read_interval = etcd_interval(config, 1s),
-      .has_local_copy = config.source_copies > 1,
+      .poll = {terms_.shard, terms_.epoch,
+               heir_.empty() ? std::vector<std::string>{}
+                             : std::vector{node.name, heir_, third_voter_}},
       .owner = wire::last_move(terms_.epoch, terms_.shard),
       .folder = folder_};
 }

@@ -75,7 +75,6 @@ class Primary {
   bool is_present() const { return gate_.is_joined(); }  // As in takeover::Guard.
   bool must_start_again() const { return guard_ && guard_->is_claimed() && !is_sealing_; }
   bool is_handing_over() const { return is_handing_over_; }
-  bool has_shipped_past(Lsn lsn) const { return guard_ && guard_->last_delivered() > lsn; }
   bool may_be_handed_over() const { return guard_ && guard_->may_be_handed_over(); }
   // Call before close(), unless the process is ending: etcd then learns of the last writes.
   void note_the_end();
@@ -92,7 +91,7 @@ class Primary {
   Lsn reached() const;
   takeover::Guard::Options guard_options() const;
   mirror::proto::HeirTerms heir_terms() const;
-  std::unique_ptr<takeover::Title> ask_for_title(Callback<> on_clear);
+  bool may_have_an_heir();
   void seal(mirror::ShardKey::Cause cause, const Error& reason, Callback<> done);
   void update_files(Nanos until, Callback<> done);
   void describe_handover(admin::proto::ShardStatus& status) const;
@@ -119,6 +118,7 @@ class Primary {
   std::function<bool(const cut::CompleteCut&)> on_cut_;
   std::vector<std::string> standby_nodes_;
   std::string heir_;  // Its local copy. Empty if it has none.
+  std::string third_voter_;
   mirror::proto::HeirTerms layout_sums_;
   bool has_bequeathed_ = false;  // In this run, with a bar that may end unknown to it.
   std::function<std::string()> bar_;

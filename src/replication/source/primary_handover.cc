@@ -1,5 +1,4 @@
 // An owner's part in a handover; see takeover/handover.h.
-#include "group/placement.h"
 #include "source/primary.h"
 #include "status/problem_code.h"
 
@@ -12,28 +11,18 @@ mirror::proto::HeirTerms Primary::heir_terms() const {
   if (heir_.empty()) return {};
   mirror::proto::HeirTerms heir_terms = layout_sums_;
   heir_terms.set_heir(heir_);
+  heir_terms.set_third(third_voter_);
   heir_terms.set_bar(bar_());
-  // Before the rejoin it asks for no title at a start, so only the word would tell it of an heir.
+  // Before the rejoin it awaits no claim at a start, so only the word would tell it of an heir.
   heir_terms.set_bar_ends_with_rejoin(heir_terms.bar() == takeover::kBarUntilRejoin &&
                                       !site_->config().failover.start_unconfirmed);
   return heir_terms;
 }
 
-std::unique_ptr<takeover::Title> Primary::ask_for_title(Callback<> on_clear) {
-  if (std::exchange(is_just_promoted_, false)) return nullptr;
-  if (heir_.empty() || (site_->interim().feeds_second_copies() && !has_bequeathed_)) return nullptr;
-  const config::Config& config = site_->config();
-  const group::Placement placement(config, terms_.epoch, config.shards.at(terms_.shard));
-  // Nobody has heard of a write to a shard that is cleared on a blank disk. Its local copy holds
-  // nothing until it serves, so it is enough that this knows no other owner.
-  const bool is_new = store_.head() == Lsn{} && start_check_->has_started_unheard();
-  return std::make_unique<takeover::Title>(
-      env_,
-      takeover::Title::Question{terms_.shard, terms_.epoch, heir_, placement.standby_copies(),
-                                is_new},
-      takeover::Title::Events{
-          [this] { return site_->station().has_operators_word(); }, std::move(on_clear),
-          [this](const wire::Epoch& later) { events_.on_higher_epoch(later); }});
+bool Primary::may_have_an_heir() {
+  if (std::exchange(is_just_promoted_, false)) return false;
+  if (!guard_ && start_check_->is_new()) return false;
+  return !heir_.empty() && (!site_->interim().feeds_second_copies() || has_bequeathed_);
 }
 
 std::string Primary::obstacle_to_handover() const {
@@ -64,8 +53,8 @@ void Primary::hand_over(Callback<> on_sealed) {
 }
 
 void Primary::describe_handover(admin::proto::ShardStatus& status) const {
-  if (guard_ && !guard_->title_problem().empty()) {
-    status::set_problem(status, {status::Code::kNeedsConfirm, guard_->title_problem()});
+  if (guard_ && !guard_->claim_problem().empty()) {
+    status::set_problem(status, {status::Code::kNeedsConfirm, guard_->claim_problem()});
   }
   // Until the leader has named the heir, only this node knows that the seal is for a move.
   if (is_handing_over_) {

@@ -77,29 +77,15 @@ void StartCheck::give_way_to(const wire::Owner& owner) {
 // Such a disk lacks the heir's writes, and is not to blame for that.
 void StartCheck::unless_handed_over(Callback<> blame) {
   // With no lease it answers nothing meanwhile. With one, it is the owner still.
-  if (site_.other_owner.empty() || events_.has_lease()) return blame();
+  if (!site_.may_move || events_.has_lease()) return blame();
   const ship::Terms& terms = options_.terms;
   key_.emplace(env_.etcd, mirror::key_of(terms.shard), mirror::kVersion);
   key_->read([this, &terms, blame = std::move(blame)](const Status&) mutable {
     const wire::Owner& owner = mirror::owner_in(key_->value(), terms.epoch.number());
-    wire::is_later(owner, wire::last_move(terms.epoch, terms.shard)) ? give_way_to(owner) : blame();
+    const bool has_heir = wire::is_later(owner, wire::last_move(terms.epoch, terms.shard)) &&
+                          key_->value().state() != mirror::ShardKey::HANDING_OVER;
+    has_heir ? give_way_to(owner) : blame();
   });
-}
-
-bool StartCheck::has_acceded(bool is_forgotten) {
-  if (!accession_) {
-    // On the operator's word it may have gone on meanwhile, and then those writes are its own.
-    auto on_lacks = [this] {
-      if (stage_ == Stage::kHome) accuse("the standby");
-    };
-    accession_.emplace(
-        env_, options_.terms, takeover::Accession::Route{site_.copies, site_.peers},
-        takeover::Accession::Events{[this] { tail_recovery_->claim_soon(); },
-                                    [this](const wire::Epoch& later) { give_way(later); }, on_lacks,
-                                    options_.is_title_confirmed});
-  }
-  if (is_forgotten && !site_.other_owner.empty()) accession_->await_word_of(site_.other_owner);
-  return accession_->is_done();
 }
 
 void StartCheck::set_site(Site site) {
@@ -114,7 +100,7 @@ notes::Ruling StartCheck::ruling() const {
   if (lacks_what_it_owes()) copies.push_back({"the standby", notes::Word::kLacks});
   return notes::judge(
       {options_.past, options_.has_run_all_along, options_.is_newcomer(), took_operators_word_,
-       is_home_, options_.awaits_rejoin() && options_.is_title_confirmed()},
+       is_home_, options_.awaits_rejoin() && options_.has_operators_word()},
       {etcd_.word(), peers_.statements(), std::move(copies), accuser_,
        env_.clock.steady() - began_at_, options_.is_site_confirmed()});
 }
@@ -211,12 +197,12 @@ void StartCheck::come_home(bool is_new) {
   }
   tail_recovery_ = std::make_unique<takeover::TailRecovery>(
       env_, store_, options_.folder, options_.terms, site_.nodes,
-      takeover::TailRecovery::Events{
-          [this] { return peers_.fenced_tails(); }, [this] { return may_unseal(); },
-          std::bind_front(&StartCheck::has_acceded, this), [this] { on_home(); },
-          std::bind_front(&StartCheck::give_way_to, this),
-          [this](const std::string& who) { accuse(who); },
-          [this](const std::string& why) { events_.on_stranded(why); }});
+      takeover::TailRecovery::Events{[this] { return peers_.fenced_tails(); },
+                                     [this] { return may_unseal(); },
+                                     std::ref(events_.on_proposed_heir), [this] { on_home(); },
+                                     std::bind_front(&StartCheck::give_way_to, this),
+                                     [this](const std::string& who) { accuse(who); },
+                                     [this](const std::string& why) { events_.on_stranded(why); }});
 }
 
 bool StartCheck::may_unseal() {
@@ -315,7 +301,6 @@ status::Problem StartCheck::problem() const {
     return {kShardStarting, fmt::format("waits for the standby ({}) to save that it has begun",
                                         fmt::join(site_.copies, ", "))};
   }
-  if (stage_ == Stage::kHome && accession_) return {kNeedsConfirm, accession_->problem()};
   if (stage_ != Stage::kHearing && stage_ != Stage::kNoting) {
     return {kDiskUnconfirmed, tail_recovery_ ? tail_recovery_->problem() : ""};
   }

@@ -15,7 +15,6 @@
 #include "notes/host_note.h"
 #include "notes/receipts.h"
 #include "status/problem.h"
-#include "takeover/accession.h"
 #include "takeover/tail_recovery.h"
 
 namespace tidemark::source {
@@ -35,7 +34,7 @@ class StartCheck {
     bool has_run_all_along = false;
     std::function<bool()> is_newcomer;
     std::function<bool()> is_site_confirmed;
-    std::function<bool()> is_title_confirmed;  // By the operator; see takeover/title.h.
+    std::function<bool()> has_operators_word;  // As in takeover::Station.
     notes::EtcdNote::Writer writer;
     std::function<bool()> awaits_rejoin;
     std::string host_note_path;
@@ -48,7 +47,7 @@ class StartCheck {
     Nanos note_interval{};
     std::string name;
     std::string other_name;
-    std::string other_owner;  // Its copy in this site, if that has owned the shard or may come to.
+    bool may_move = false;            // Its copy in this site has owned the shard, or may come to.
     bool has_other_machines = false;  // As in notes::Receipts.
   };
   // None may destroy the start check.
@@ -64,6 +63,7 @@ class StartCheck {
     Callback<mirror::proto::Note> on_short;
     std::function<bool()> has_lease;  // False until it serves.
     Callback<> on_receipt;
+    Callback<const mirror::ShardKey&> on_proposed_heir;  // As in takeover::TailRecovery.
   };
 
   StartCheck(env::Env env, store::Store& store, Options options, Site site, Events events);
@@ -78,7 +78,8 @@ class StartCheck {
   bool note_the_stop() { return etcd_.note_the_stop(); }
   std::optional<env::Entry> standing_seal() const;  // As in takeover::TailRecovery.
   status::Problem problem() const;
-  bool has_started_unheard() const;  // By its copies in the other site.
+  bool is_new() const { return is_new_; }  // The standby has said that no disk has begun it.
+  bool has_started_unheard() const;        // By its copies in the other site.
 
  private:
   enum class Stage { kHearing, kHome, kNew, kNoting, kServing, kEnded };
@@ -94,7 +95,6 @@ class StartCheck {
   void give_way(const wire::Epoch& later);
   void give_way_to(const wire::Owner& owner);
   void unless_handed_over(Callback<> blame);
-  bool has_acceded(bool is_forgotten);
   void come_home(bool is_new);
   bool may_unseal();
   void on_home();
@@ -129,7 +129,6 @@ class StartCheck {
   notes::Receipts receipts_;
   std::optional<wire::Register<mirror::ShardKey>> key_;
   std::unique_ptr<takeover::TailRecovery> tail_recovery_;
-  std::optional<takeover::Accession> accession_;
   std::optional<Lsn> told_;
   Nanos gap_{};
   std::unique_ptr<env::Timer> gap_timer_;

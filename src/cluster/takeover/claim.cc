@@ -1,0 +1,93 @@
+#include "takeover/claim.h"
+
+#include <fmt/ranges.h>
+
+#include "base/rules.h"
+#include "takeover/key_evidence.h"
+
+namespace tidemark::takeover {
+namespace {
+
+using Basis = notes::Poll::Basis;
+
+constexpr Nanos kTick = 200ms;  // The voters' turn: etcd's evidence costs a call to each member.
+constexpr Nanos kQuietWait = 1s;
+
+}  // namespace
+
+Claim::Claim(env::Env env, notes::Poll::Question question, env::Revision made_at, Events events)
+    : env_(env),
+      question_(std::move(question)),
+      made_at_(made_at),
+      events_(std::move(events)),
+      poll_(env, question_,
+            {[this] { propose(); }, std::bind_front(&Claim::on_decided, this),
+             [this](const wire::Epoch& later) { events_.on_superseded(later); }}),
+      key_(env.etcd, mirror::key_of(question_.shard), mirror::kVersion),
+      timer_(env.loop.timer([this] { on_tick(); })) {
+  timer_->set(kTick);
+}
+
+// An owner that may answer has not been replaced, so a blank voter has lost nothing that matters.
+void Claim::propose() {
+  const Basis basis =
+      poll_.may_propose(Basis::kQuorum) || !events_.may_answer() ? Basis::kQuorum : Basis::kVouched;
+  if (!poll_.may_propose(basis)) return;
+  notes::proto::Vote vote = poll_.latest();
+  if (!wire::is_later(vote.owner(), owner())) {
+    *vote.mutable_owner() = owner();
+    if (!has_won_) vote.set_claim(poll_.ballot_number());
+  }
+  poll_.propose(std::move(vote), basis);
+}
+
+void Claim::on_decided(const notes::proto::Vote& vote) {
+  if (wire::is_later(vote.owner(), owner())) {
+    has_asked_etcd_ = true;
+    timer_->cancel();
+    lifetime_.renew();
+    return events_.on_superseded(wire::with_move(question_.epoch, question_.shard, vote.owner()));
+  }
+  if (std::exchange(has_won_, true)) return;
+  mirror::proto::Win win;
+  win.set_claim(vote.claim());
+  win.set_revision(std::to_underlying(made_at_));
+  events_.on_holds();
+  events_.on_won(std::move(win));
+}
+
+void Claim::on_tick() {
+  timer_->set(kTick);
+  propose();
+  if (!events_.is_needed()) return;
+  // Whoever can answer has had the time to.
+  if (env_.clock.steady() - began_at_ >= kQuietWait && events_.has_operators_word()) {
+    return events_.on_holds();
+  }
+  if (!std::exchange(has_asked_etcd_, true)) ask_etcd();
+}
+
+void Claim::ask_etcd() {
+  read_key_with_doubt(env_.etcd, key_, lifetime_, [this](const Result<site::Doubt>& doubt) {
+    has_asked_etcd_ = doubt.has_value();
+    const mirror::ShardKey& key = key_.value();
+    if (!doubt || key.epoch() != question_.epoch.number() || !wire::same(key.owner(), owner())) {
+      return;
+    }
+    if (doubt->is_unbroken_since(env::Revision{key.won().revision()}) ||
+        !rule_holds("a-break-of-etcd-needs-a-vote")) {
+      events_.on_holds();
+    }
+  });
+}
+
+std::string Claim::problem() const {
+  if (!events_.is_needed() || env_.clock.steady() - began_at_ < kQuietWait) return "";
+  const std::vector<std::string> silent = poll_.silent();
+  return fmt::format(
+      "waits for {} to vote on who owns it. If the site's etcd has not been put back from a "
+      "backup, run `tidemark confirm --site {} --trust-etcd`",
+      fmt::join(silent.empty() ? question_.voters : silent, " or "), question_.epoch.source_site());
+}
+
+}  // namespace tidemark::takeover
