@@ -34,23 +34,5 @@ TEST(KnownBug, AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby) {
   EXPECT_OK(cluster.read_back("east"));
 }
 
-TEST(KnownBug, AShardGoesAloneWhileOnlyTheStandbyHasEndedLocalCopies) {
-  Cluster cluster(1, {.shards = 1, .source_copies = 2});
-  ASSERT_OK(cluster.start(kLight));
-  cluster.run_for(5s);
-  config::Config file = cluster.config();
-  file.source_copies = 1;
-  for (const char* node : {"west-0", "west-1"}) ASSERT_OK(cluster.hosts().hand(node, file));
-  fake::Etcd& etcd = cluster.world().etcd("east");
-  etcd.faults().unreachable_from = {"east-0"};
-  for (const char* node : {"east-1", "east-2"}) cluster.machine(node).kill();
-  cluster.run_for(5s);  // Its lease runs out.
-  etcd.faults().unreachable_from.clear();
-  cluster.run_for(10s);
-  SCOPED_TRACE("the promise");
-  EXPECT_FALSE(first_shard_of(cluster, "east-0").holds_writes())
-      << first_shard_of(cluster, "east-0").problem();
-}
-
 }  // namespace
 }  // namespace tidemark::simulator

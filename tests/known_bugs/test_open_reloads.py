@@ -7,8 +7,6 @@ from expected import check_scenario, shows
 SCENARIOS = {
     "AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby":
         "N140: a standby that restarts after a reload to one source copy refuses an heir.",
-    "AShardGoesAloneWhileOnlyTheStandbyHasEndedLocalCopies":
-        "N142: amid a reload to one source copy, the standby no longer vouches for an owner.",
 }
 
 

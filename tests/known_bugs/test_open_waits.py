@@ -18,17 +18,6 @@ def test_a_host_writes_without_its_mirrors_and_etcd(lab: Lab) -> None:
         assert comes_true(lambda: takes_writes(lab), 15)
 
 
-@shows("K37: with the link down, a shard that restarts without its local copy waits for confirm.")
-def test_a_restarted_shard_writes_without_the_link_and_its_local_copy(lab: Lab) -> None:
-    small_lab(lab, hosts=4, set="replication.source_copies=2")
-    lab.wait_until_movable()
-    lab.isolate_source()
-    lab.kill("east-0", "east-1")
-    lab.start("east-0")
-    with promise():
-        assert comes_true(lambda: takes_writes(lab), 20)
-
-
 @shows("K52: a host that dies with no mirrors stalls the whole image.")
 def test_a_dead_host_with_no_mirrors_holds_no_image_back(lab: Lab) -> None:
     small_lab(lab, hosts=2, set="replication.mirrors=off")

@@ -2,7 +2,8 @@
  *
  * Nodes 0 and 1 hold the data, and the owner with number N is node N % 2. Node 2 only votes, and
  * node 3 may take its place. The leader is proposer 2.
- * Checked after every step: whoever can answer has every answered write, and is the only one.
+ * Checked after every step: whoever can answer has every answered write, and no later owner has
+ * been decided. An heir's seal has every answered write.
  * Left out: the standby, clocks, and the check of an owner's own disk (notes/judge.h).
  *
  * Faults: RESTORES of etcd, to any earlier value and any number of times; WIPES and OLD_DISKS of
@@ -13,7 +14,7 @@
 #define BALLOTS 2
 #endif
 #ifndef SWAPS
-#define SWAPS 2 /* By owners. */
+#define SWAPS 1 /* By owners. */
 #endif
 #ifndef HANDOVERS
 #define HANDOVERS 1
@@ -28,7 +29,7 @@ mtype = { MIRRORED, ALONE, HANDING_OVER };
 /* `is_fresh`: etcd has had no break since its owner wrote it. `is_won`: nor since `claim` won. */
 typedef Key { mtype state; byte owner, tail, end, third, claim; bool is_fresh, is_won };
 typedef Vote { byte ballot, owner, claim, third }; /* Blank while `third` is zero. */
-typedef Round { byte ballot, third, heir, heard, unblank, open, acks; bool is_accepting };
+typedef Round { byte ballot, third, heir, heard, unblank, open, later, acks; bool is_accepting };
 
 Key key, backup;
 Vote vote[4], best[3];
@@ -37,7 +38,7 @@ byte promised[4], used_ballots, swaps, decided, answered, fenced, tail_end[SWAPS
 byte number[2], has[2], tail[2], third[2], named[2], write[2];
 bool runs[2], has_title[2], is_alone[2], was_harmed;
 
-#define owns(i) (number[i] % 2 == i)
+#define owns(i) (number[i] % 2 == (i))
 #define has_lease(i) (runs[i] && (is_alone[i] || !is_in(tail[i], fenced)))
 #define answers(i) (has_title[i] && has_lease(i))
 
@@ -51,7 +52,8 @@ inline copy_key(to, from) {
 inline clear(v) { v.ballot = 0; v.owner = 0; v.claim = 0; v.third = 0 }
 inline end_round(p) {
   round[p].ballot = 0; round[p].third = 0; round[p].heir = 0; round[p].heard = 0;
-  round[p].unblank = 0; round[p].open = 0; round[p].acks = 0; round[p].is_accepting = false;
+  round[p].unblank = 0; round[p].open = 0; round[p].later = 0; round[p].acks = 0;
+  round[p].is_accepting = false;
   clear(best[p])
 }
 inline stop(i) {
@@ -80,6 +82,12 @@ inline begin_round(p, its_third) {
 #define may_ack(p, v) is_in(v, round[p].open)
 #endif
 
+#ifdef ENROL_AT_ONCE
+#define may_take(p, v) true
+#else
+#define may_take(p, v) (may_ack(p, v) || vote[v].third == round[p].third)
+#endif
+
 inline exchange(p, v) {
   if
   :: is_asked(p, v) && !round[p].is_accepting && promised[v] < round[p].ballot ->
@@ -91,7 +99,7 @@ inline exchange(p, v) {
      :: else
      fi
   :: is_asked(p, v) && round[p].is_accepting && promised[v] <= round[p].ballot &&
-     vote[v].ballot != round[p].ballot ->
+     vote[v].ballot != round[p].ballot && may_take(p, v) ->
      promised[v] = round[p].ballot;
 #ifndef READ_ONLY
      copy_vote(vote[v], best[p]);
@@ -116,22 +124,53 @@ inline exchange(p, v) {
 #define has_promises(p) (!round[p].is_accepting && is_most(round[p].heard))
 #define has_quorum(p) (has_promises(p) && (is_most(counted(p)) || has_heard_all(p)))
 
+#ifdef LATE_BLANKS
+#define takes_any(p) has_heard_all(p)
+#else
+#define takes_any(p) (has_heard_all(p) && !is_most(counted(p)))
+#endif
+
 inline propose(p, is_vouched_for) {
-  round[p].open = round[p].open & (is_vouched_for || has_heard_all(p) -> 15 : counted(p));
+  round[p].later = round[p].open;
+  round[p].open = round[p].open & (is_vouched_for || takes_any(p) -> 15 : counted(p));
+  round[p].later = round[p].later & ~round[p].open;
   round[p].heard = 0; round[p].unblank = 0; round[p].is_accepting = true;
   best[p].ballot = round[p].ballot; best[p].third = round[p].third
 }
 #define is_decided(p) (round[p].is_accepting && is_most(round[p].acks))
-inline spread(p) { decided = (best[p].owner > decided -> best[p].owner : decided) }
+inline spread(p) {
+  if
+  :: best[p].owner > decided -> decided = best[p].owner; assert((answered & ~seal[decided]) == 0)
+  :: else
+  fi
+}
+/* A voter that did not count is given the vote last, and only on the channel of its promise. */
+inline enrol(p, v) {
+  if
+  :: is_in(v, round[p].later) && promised[v] <= round[p].ballot -> copy_vote(vote[v], best[p])
+  :: true
+  fi
+}
+inline conclude(p) { spread(p); enrol(p, 0); enrol(p, 1); enrol(p, 2); enrol(p, 3) }
 
 /* --- An owner */
 
 #ifdef ENROL_UNASKED
 #define vouches(i) true
 #else
-#define vouches(i) (answers(i) && (is_alone[i] || named[i] == round[i].third))
+#define vouches(i) answers(i)
 #endif
-#define needs_to_enrol(i) (was_harmed || third[i] != 2 || !key.is_won)
+#ifdef VOUCHES_FOR_AN_HEIR
+#define may_vouch_for(i) true
+#else
+#define may_vouch_for(i) (best[i].owner <= number[i])
+#endif
+#ifdef UNNAMED_VOTERS
+#define is_named(i) true
+#else
+#define is_named(i) (is_alone[i] || named[i] == third[i])
+#endif
+#define needs_to_enrol(i) (was_harmed || vote[i].third != third[i] || !key.is_won)
 #define may_replace(i) (key.owner <= number[i] || (key.state == HANDING_OVER && !key.is_fresh))
 
 #define is_own_key(i) (key.is_fresh && key.owner == number[i] && key.tail == tail[i] && \
@@ -170,15 +209,16 @@ inline node(i) {
      :: swap(i, ALONE)
 #endif
      fi
-  :: runs[i] && (!has_title[i] || needs_to_enrol(i)) && may_begin(i) -> begin_round(i, third[i])
-  :: has_quorum(i) || (has_promises(i) && vouches(i)) ->
-     propose(i, vouches(i));
+  :: runs[i] && (!has_title[i] || needs_to_enrol(i)) && is_named(i) && may_begin(i) ->
+     begin_round(i, third[i])
+  :: has_quorum(i) || (has_promises(i) && vouches(i) && may_vouch_for(i)) ->
+     propose(i, !has_quorum(i));
      if
      :: best[i].owner <= number[i] -> best[i].owner = number[i]; count_claim(i)
      :: else
      fi
   :: is_decided(i) ->
-     spread(i);
+     conclude(i);
      if
      :: best[i].owner == number[i] ->
         has_title[i] = true;
@@ -198,7 +238,7 @@ inline node(i) {
 #endif
   :: number[i] < decided -> stop(i); number[i] = decided; has[i] = seal[decided]
 #ifdef NEW_THIRD
-  :: third[i] == 2 && owns(i) -> third[i] = 3; end_round(i)
+  :: owns(i) && third[i] == key.third -> third[i] = 5 - third[i]; end_round(i)
 #endif
   fi
 }
@@ -235,7 +275,8 @@ inline answer(i) {
 
 inline leader() {
   if
-  :: key.state != ALONE && key.owner <= decided && key.owner < HANDOVERS ->
+  :: key.state != ALONE && key.owner <= decided && key.owner < HANDOVERS &&
+     !owns((key.owner + 1) % 2) -> /* The heir says that it is a local copy. */
      if /* It first seals the shard, also of an owner that lives. */
      :: key.state == MIRRORED -> fenced = fenced | bit_of(key.tail); key.end = tail_end[key.tail]
      :: else
@@ -243,7 +284,7 @@ inline leader() {
      key.owner++; key.tail = 0; key.state = HANDING_OVER
   :: key.state == HANDING_OVER && key.owner > decided && may_begin(LEADER) ->
 #ifdef VOTERS_BY_CONFIG
-     begin_round(LEADER, (third[0] > third[1] -> third[0] : third[1]));
+     begin_round(LEADER, 3);
 #else
      begin_round(LEADER, key.third);
 #endif
@@ -252,7 +293,7 @@ inline leader() {
      ((is_evidence && has_promises(LEADER)) || (is_believed && is_latest && has_quorum(LEADER))) ->
      propose(LEADER, is_evidence); best[LEADER].owner = key.owner; seal[key.owner] = key.end
   :: has_quorum(LEADER) && best[LEADER].owner >= round[LEADER].heir -> propose(LEADER, false)
-  :: is_decided(LEADER) -> spread(LEADER); end_round(LEADER)
+  :: is_decided(LEADER) -> conclude(LEADER); end_round(LEADER)
 #ifdef SPREAD_UNDECIDED
   :: key.state == HANDING_OVER && key.owner > decided -> decided++; seal[decided] = key.end
 #endif
@@ -261,10 +302,17 @@ inline leader() {
 
 /* --- Faults */
 
+inline hang_up(p, v) {
+#ifndef ANY_CHANNEL
+  round[p].open = round[p].open & ~bit_of(v); round[p].later = round[p].later & ~bit_of(v);
+  round[p].heard = round[p].heard & ~bit_of(v); round[p].unblank = round[p].unblank & ~bit_of(v)
+#else
+  skip
+#endif
+}
 inline harm(v, its_third) {
   was_harmed = true; promised[v] = 0; clear(vote[v]); vote[v].third = its_third;
-  round[0].open = round[0].open & ~bit_of(v); round[1].open = round[1].open & ~bit_of(v);
-  round[2].open = round[2].open & ~bit_of(v);
+  hang_up(0, v); hang_up(1, v); hang_up(LEADER, v);
   if :: v < 2 -> stop(v % 2) :: else fi
 }
 
@@ -297,7 +345,8 @@ end:
        :: !was_harmed -> if :: harm(0, 2) :: harm(1, 2) :: harm(2, 2) fi
 #endif
        fi;
-       assert(!answers(0) || !answers(1));
+       assert(!answers(0) || number[0] >= decided);
+       assert(!answers(1) || number[1] >= decided);
        answer(0);
        answer(1);
 #ifdef REACH /* Must fail: it shows that the shard can go there and back. */

@@ -116,6 +116,38 @@ def test_a_moved_shard_opens_whole_and_moves_home(old: Deployment) -> None:
     assert old.connect("west", VOLUME).pread(LENGTH, 0) == written
 
 
+@pytest.mark.parametrize("heir_has_heard", [False, True])
+def test_a_handover_that_was_under_way_ends(old: Deployment, heir_has_heard: bool) -> None:
+    def logs(text: str) -> bool:
+        return any(text in log.read_text() for log in old.scratch.glob("east-?.log"))
+
+    old.init()
+    old.start()
+    written = write(old)
+    wait_until(lambda: all(place["can_hand_over"]
+                           for place in old.status("east")["shards"].values()), "local copies")
+    old.wait_until_replicated()
+    kill(old, "east-0")
+    wait_until(lambda: all(place["can_hand_over"] for place in old.status("east")["shards"].values())
+               and logs("standing in for its node"), "the seal")
+    # The heir then waits for the standby to store it.
+    kill(old, *NODES[:3])
+    if heir_has_heard:
+        wait_until(lambda: logs("was handed over to this node"), "the handover")
+
+    kill(old, *NODES)
+    old.program = old.command_program = BIN / "tidemark"
+    for node in NODES:
+        if node != "east-0":
+            old.start_node(node)
+    wait_until(lambda: old.status("east")["serving"], "the heir")
+    assert old.connect("east", VOLUME).pread(LENGTH, 0) == written
+    old.start_node("east-0")
+    written = write(old)
+    fail_over(old)
+    assert old.connect("west", VOLUME).pread(LENGTH, 0) == written
+
+
 def test_a_rejoin_that_was_under_way_ends_and_fails_back(old: Deployment) -> None:
     old.init()
     old.start()

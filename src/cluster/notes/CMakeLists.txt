@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_mirror)
+tidemark_subsystem(USES tm_mirror TESTS_USE tm_fake)

@@ -129,6 +129,11 @@ bool Poll::counts(const Line& line, const proto::Vote& last) const {
   return (line.promise->has_vote() && is_named) || !rule_holds("a-blank-voter-abstains");
 }
 
+bool Poll::do_most_count() const {
+  auto is_counted = [this, last = latest()](const Line& line) { return counts(line, last); };
+  return std::ranges::count_if(lines_, is_counted) >= kMost;
+}
+
 bool Poll::has_heard_all() const {
   const proto::Vote last = latest();
   return silent().empty() &&
@@ -141,14 +146,14 @@ bool Poll::may_propose(Basis basis) const {
   if (basis != Basis::kQuorum) {
     return std::ssize(lines_) - std::ssize(silent()) >= (basis == Basis::kVouched ? kMost : 1);
   }
-  auto is_counted = [this, last = latest()](const Line& line) { return counts(line, last); };
-  return std::ranges::count_if(lines_, is_counted) >= kMost || has_heard_all();
+  return do_most_count() || has_heard_all();
 }
 
 void Poll::propose(proto::Vote vote, Basis basis) {
   CHECK(may_propose(basis));
   const proto::Vote last = latest();
-  const bool takes_any = basis != Basis::kQuorum || has_heard_all();
+  // A blank voter may have lost a vote that was cast after the others had promised.
+  const bool takes_any = basis != Basis::kQuorum || !do_most_count();
   phase_ = Phase::kAccepting;
   needed_ = basis == Basis::kOperator ? 1 : kMost;
   proposal_ = std::move(vote);

@@ -63,6 +63,7 @@ class Poll {
   void on_late_answer(Line& line, const proto::Slot& slot);
   void on_acceptance(Line& line);
   bool counts(const Line& line, const proto::Vote& last) const;
+  bool do_most_count() const;
   bool has_heard_all() const;
   void send(Line& line, bool asks_to_accept);
 

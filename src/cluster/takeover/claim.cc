@@ -37,6 +37,8 @@ void Claim::propose() {
   if (!wire::is_later(vote.owner(), owner())) {
     *vote.mutable_owner() = owner();
     if (!has_won_) vote.set_claim(poll_.ballot_number());
+  } else if (basis != Basis::kQuorum) {
+    return;  // A vote that these have missed may have overruled that one.
   }
   poll_.propose(std::move(vote), basis);
 }

@@ -88,14 +88,16 @@ void Succession::on_key(const site::Doubt& doubt, bool is_after_the_promises) {
     basis = Basis::kOperator;
   }
   if (!poll_->may_propose(basis)) return;
-  if (wire::is_later(heir_, vote.owner())) {
-    const bool is_overtaken = key.is_void() || (!is_evidence && vote.claim() > key.won().claim() &&
-                                                rule_holds("a-later-claim-ends-a-handover"));
-    const bool is_doubted = !is_evidence && doubt.covers(written_at);
-    if (is_overtaken || (is_doubted && is_contested_)) return give_back();
-    if (is_doubted) return;
-    *vote.mutable_owner() = heir_;
+  if (poll_->may_propose(Basis::kQuorum) && wire::is_later(vote.owner(), known())) {
+    return timer_->set(0ns);
   }
+  if (wire::is_later(vote.owner(), heir_)) return;
+  const bool is_overtaken = key.is_void() || (!is_evidence && vote.claim() > key.won().claim() &&
+                                              rule_holds("a-later-claim-ends-a-handover"));
+  const bool is_doubted = !is_evidence && doubt.covers(written_at);
+  if (is_overtaken || (is_doubted && is_contested_)) return give_back();
+  if (is_doubted) return;
+  *vote.mutable_owner() = heir_;
   poll_->propose(std::move(vote), basis);
 }
 

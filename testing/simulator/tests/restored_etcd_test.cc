@@ -119,13 +119,12 @@ TEST(RestoredEtcd, AnHeirThatSleptLosesNoWriteWhenEtcdShowsItsHandoverAgain) {
   cluster.machine("east-0").power_cut();
   ASSERT_OK(await_key_of_s0(cluster, mirror::ShardKey::SEALED));
   const auto sealed = etcd.snapshot();
-  ASSERT_TRUE(cluster.world().run_until(
-      [&] { return !cluster.hosts().node("east-1")->record().epoch().moves().empty(); }));
+  ASSERT_OK(await_key_of_s0(cluster, mirror::ShardKey::HANDING_OVER));
   const auto handed_over = etcd.snapshot();
-  cluster.run_for(10ms);
   cluster.machine("east-1").pause();
   cluster.machine("east-2").power_cut();
   etcd.roll_back(sealed);
+  cluster.hosts().start("east-2");
   cluster.hosts().start("east-0");
   Client& client = cluster.traffic().client("east", "s0");
   ASSERT_OK(cluster.await("the old owner", [&] { return client.is_ready(); }));
@@ -133,7 +132,6 @@ TEST(RestoredEtcd, AnHeirThatSleptLosesNoWriteWhenEtcdShowsItsHandoverAgain) {
   client.write({.length = 512}, true);
   ASSERT_OK(await_answers(cluster));
   etcd.roll_back(handed_over);
-  cluster.hosts().start("east-2");
   cluster.machine("east-1").resume();
   cluster.run_for(10s);
   cluster.network().heal_all();
@@ -182,15 +180,14 @@ TEST(RestoredEtcd, AConfirmedHeirDoesNotServeWithoutTheOldOwnersLaterWrites) {
     return wire::unpack<mirror::ShardKey>(etcd.get(mirror::key_of("s0")).value)->state() ==
            mirror::ShardKey::HANDING_OVER;
   }));
-  cluster.network().partition("east-1", "west");
-  cluster.run_for(3s);
+  const auto handed_over = etcd.snapshot();
   cut_power(cluster, "east");
   etcd.roll_back(backup);
-  cluster.hosts().start("east-0");
+  for (const char* node : {"east-0", "east-2"}) cluster.hosts().start(node);
   ASSERT_TRUE(cluster.world().run_until([&] { return serves(cluster, "east-0"); }));
   cluster.run_for(3s);
-  cluster.machine("east-0").power_cut();
-  etcd.roll_back(backup);
+  cut_power(cluster, "east");
+  etcd.roll_back(handed_over);
   cluster.hosts().start("east-1");
   cluster.run_for(3s);
   ASSERT_OK(cluster.confirm("east"));

@@ -4,123 +4,169 @@
 namespace tidemark::node {
 namespace {
 
-// east-1 knows of a handover that etcd has forgotten. The site is down.
-Status cut_power_in_a_handover(HandoverRig& rig) {
+using mirror::ShardKey;
+using testing::HasSubstr;
+
+constexpr simulator::Shape kUnconfirmed{
+    .shards = 1, .source_copies = 2, .start_unconfirmed = true, .move_after = 1s};
+
+bool knows_the_heir(HandoverRig& rig, const std::string& node) {
+  return rig.hosts().node(node) != nullptr &&
+         wire::owner_number(rig.hosts().node(node)->record().epoch(), "s0") == 1;
+}
+
+bool comes_to_serve(HandoverRig& rig, const std::string& node) {
+  return rig.world().run_until([&] { return rig.serves(node); }, 12s);
+}
+
+// Only the votes of east-1 and east-2, and perhaps the state of east-1, show the handover. The site
+// is down.
+Status forget_a_decided_handover(HandoverRig& rig) {
   TRY(rig.start());
   rig.machine("east-0").kill();
   const auto before = rig.etcd().snapshot();
-  rig.at_the_swap([&] { rig.network().partition("east-1", "west"); });
-  rig.run_for(18s);
-  if (rig.key().state() != mirror::ShardKey::HANDING_OVER) return fail("it was not handed over");
+  rig.at_the_swap([&] { rig.network().partition("east", "west"); });
+  if (!rig.world().run_until([&] { return knows_the_heir(rig, "east-1"); }, 30s)) {
+    return fail("it was not handed over");
+  }
   cut_power(rig, "east");
   rig.etcd().roll_back(before);
-  rig.network().heal_all();
   return {};
 }
 
-// And east-0 serves again.
-Status forget_a_handover(HandoverRig& rig) {
-  TRY(cut_power_in_a_handover(rig));
-  rig.hosts().start("east-0");
-  return rig.await_serving("east-0");
+// The site went down before any vote. Gives etcd as it was then.
+Result<fake::Etcd::Snapshot> cut_power_at_the_swap(HandoverRig& rig) {
+  TRY(rig.start());
+  rig.machine("east-0").kill();
+  rig.at_the_swap([&] { cut_power(rig, "east"); });
+  TRY(rig.await("the swap", [&] { return rig.key().state() == ShardKey::HANDING_OVER; }));
+  rig.etcd().restart_all();
+  return rig.etcd().snapshot();
 }
 
-void expect_no_loss(HandoverRig& rig) {
-  ASSERT_OK(rig.await_serving("east-0"));
+void expect_no_loss(HandoverRig& rig, const std::string& owner) {
+  rig.network().heal_all();
+  rig.hosts().start_the_dead();
+  ASSERT_OK(rig.await_serving(owner));
   ASSERT_OK(rig.await_movable());
   EXPECT_OK(rig.catch_up());
-  EXPECT_FALSE(rig.has_set_aside("east-0"));
+  EXPECT_FALSE(rig.has_set_aside(owner));
 }
 
-// object-to-a-forgotten-handover
-TEST(ForgottenHandover, LosesNoWriteThatWasNotShipped) {
-  HandoverRig rig;
-  rig.network().between_sites().delay = {17ms, 18ms};
-  ASSERT_OK(forget_a_handover(rig));
-  rig.network().partition("east", "west");
-  rig.run_for(5s);
-  rig.hosts().start_the_dead();
-  rig.run_for(10s);
+// claim-before-answering, a-break-of-etcd-needs-a-vote
+TEST(ForgottenHandover, AnOldOwnerDoesNotUnsealOnItsOwnVote) {
+  HandoverRig rig(1, kUnconfirmed);
+  ASSERT_OK(forget_a_decided_handover(rig));
   rig.network().heal_all();
-  expect_no_loss(rig);
+  rig.hosts().start("east-0");
+  EXPECT_FALSE(comes_to_serve(rig, "east-0"));
+  ASSERT_OK(rig.confirm("east"));
+  EXPECT_FALSE(comes_to_serve(rig, "east-0"));
+  EXPECT_THAT(rig.status_on("east-0").value().problem(),
+              testing::AllOf(HasSubstr("east-1 or east-2 to vote"), HasSubstr("--trust-etcd")));
+  expect_no_loss(rig, "east-1");
 }
 
-TEST(ForgottenHandover, LosesNoWriteOfAnOwnerThatIsDownAsItSurfaces) {
-  for (const bool heir_leaves_again : {false, true}) {
-    HandoverRig rig;
-    ASSERT_OK(forget_a_handover(rig));
-    rig.run_for(5s);
-    rig.machine("east-0").power_cut();
-    rig.hosts().start("east-1");
-    rig.hosts().start("east-2");
-    rig.run_for(10s);
-    if (heir_leaves_again) rig.machine("east-1").kill();
-    rig.hosts().start("east-0");
-    rig.run_for(10s);
-    if (heir_leaves_again) {
-      EXPECT_THAT(causes_of(rig.fresh_status("east")),
-                  testing::HasSubstr("to east-1 that etcd forgot"));
-    }
-    rig.hosts().start_the_dead();
-    expect_no_loss(rig);
+// a-voter-stores-its-vote, vote-on-a-handover
+TEST(ForgottenHandover, TheThirdVoterAloneRemembersIt) {
+  HandoverRig rig(1, kUnconfirmed);
+  ASSERT_OK(forget_a_decided_handover(rig));
+  for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
+  EXPECT_FALSE(comes_to_serve(rig, "east-0"));
+  EXPECT_TRUE(knows_the_heir(rig, "east-0"));
+}
+
+// a-blank-voter-abstains
+TEST(ForgottenHandover, AnEmptiedThirdDoesNotVoteForTheOldOwner) {
+  HandoverRig rig(1, kUnconfirmed);
+  ASSERT_OK(forget_a_decided_handover(rig));
+  rig.hosts().wipe("east-2");
+  for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
+  EXPECT_FALSE(comes_to_serve(rig, "east-0"));
+  expect_no_loss(rig, "east-1");
+}
+
+TEST(ForgottenHandover, OnlyOneOfTwoRivalsWins) {
+  for (int step = 0; step < 16; ++step) {
+    SCOPED_TRACE(step);
+    HandoverRig rig(step + 1, kUnconfirmed);
+    ASSERT_OK(rig.start());
+    rig.machine("east-0").pause();
+    const auto before = rig.etcd().snapshot();
+    for (const char* node : {"east-1", "east-2"}) rig.machine(node).timing().disk = {1ms, 8ms};
+    rig.at_the_swap(
+        [&] {
+          rig.network().partition("east", "west");
+          rig.network().partition("east-0", "east-1");
+          rig.etcd().roll_back(before);
+          rig.machine("east-0").resume();
+        },
+        step * 8ms);
+    ASSERT_OK(rig.await("an owner", [&] {
+      return !rig.machine("east-0").is_paused() && (rig.serves("east-0") || rig.serves("east-1"));
+    }));
+    rig.run_for(3s);
+    rig.network().heal_all();
+    ASSERT_OK(rig.await_movable());
+    EXPECT_OK(rig.catch_up());
   }
 }
 
-// etcds-note-outweighs-a-handover
-TEST(ForgottenHandover, LosesNoWriteThoughTheHeirIsEmptied) {
-  HandoverRig rig;
-  ASSERT_OK(forget_a_handover(rig));
-  rig.run_for(5s);
-  rig.machine("east-0").power_cut();
-  for (const char* node : {"east-1", "east-2"}) rig.hosts().start(node);
-  rig.run_for(10s);
-  rig.hosts().wipe("east-1");
-  rig.hosts().start("east-1");
-  rig.run_for(10s);
-  rig.hosts().start("east-0");
-  expect_no_loss(rig);
-}
-
-TEST(ForgottenHandover, LosesNoWriteThoughTheHeirIsConfirmed) {
-  HandoverRig rig;
-  ASSERT_OK(forget_a_handover(rig));
-  rig.run_for(5s);
-  rig.machine("east-0").power_cut();
-  rig.network().partition("east", "west");
-  for (const char* node : {"east-1", "east-2"}) rig.hosts().start(node);
-  rig.run_for(10s);
-  ASSERT_OK(rig.confirm("east", /*trusts_etcd=*/true));
-  rig.run_for(10s);
-  rig.network().heal_all();
-  rig.hosts().start("east-0");
-  expect_no_loss(rig);
-}
-
-// It passed before the old owner served again, so it takes the key, and only then meets the note.
-TEST(ForgottenHandover, LosesNoWriteThoughAnHeirThatWaitedIsConfirmed) {
-  HandoverRig rig;
-  ASSERT_OK(cut_power_in_a_handover(rig));
-  rig.network().partition("east-1", "west");
-  rig.network().partition("east-1", "east-0");
+TEST(ForgottenHandover, AnOldOwnerThatItsHeirHasFedDoesNotServe) {
+  HandoverRig rig(1, kUnconfirmed);
+  ASSERT_OK(rig.start());
   const auto before = rig.etcd().snapshot();
-  rig.hosts().start("east-1");
-  rig.run_for(1s);
-  ASSERT_OK(rig.confirm("east"));
-  rig.run_for(6s);
-  rig.machine("east-1").pause();
-  rig.etcd().roll_back(before);  // The heir has put the handover into the site's record.
-  rig.hosts().start("east-0");
-  ASSERT_OK(rig.await_serving("east-0"));
-  rig.run_for(5s);
-  rig.machine("east-0").power_cut();
-  rig.machine("east-1").resume();
-  rig.run_for(1s);
+  ASSERT_OK(rig.order());
+  ASSERT_OK(rig.await_serving("east-1"));
+  ASSERT_OK(rig.await_movable());
+  rig.network().partition("east", "west");
+  cut_power(rig, "east");
+  rig.etcd().roll_back(before);
+  for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
+  EXPECT_FALSE(comes_to_serve(rig, "east-0"));
+  expect_no_loss(rig, "east-1");
+}
+
+// no-vote-on-a-doubted-handover, a-later-claim-ends-a-handover
+TEST(ForgottenHandover, NoHeirWinsFromASealThatItsOwnerHasGonePast) {
+  for (const bool trusts_etcd : {false, true}) {
+    SCOPED_TRACE(trusts_etcd);
+    HandoverRig rig(1, kUnconfirmed);
+    const auto handing_over = cut_power_at_the_swap(rig);
+    ASSERT_OK(handing_over);
+    for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
+    ASSERT_OK(rig.await_serving("east-0"));
+    rig.network().partition("east", "west");
+    rig.run_for(2s);
+    rig.hosts().start("east-0");  // It dies amid a second claim.
+    ASSERT_OK(
+        rig.await("a new run", [&, run = rig.key().run()] { return rig.key().run() != run; }));
+    rig.machine("east-0").power_cut();
+    rig.etcd().roll_back(*handing_over);
+    rig.hosts().start("east-1");
+    rig.run_for(2s);
+    ASSERT_OK(rig.confirm("east", trusts_etcd));
+    rig.run_for(10s);
+    EXPECT_FALSE(knows_the_heir(rig, "east-1"));
+    expect_no_loss(rig, "east-0");
+  }
+}
+
+TEST(ForgottenHandover, OneThatAPowerCutInterruptedNeedsNoOperator) {
+  HandoverRig rig;
+  ASSERT_OK(cut_power_at_the_swap(rig));
+  expect_no_loss(rig, "east-0");
+}
+
+TEST(ForgottenHandover, OneThatAPowerCutInterruptedGoesOnIfTheOperatorVouchesForEtcd) {
+  HandoverRig rig;
+  ASSERT_OK(cut_power_at_the_swap(rig));
+  for (const char* node : {"east-1", "east-2"}) rig.hosts().start(node);
+  EXPECT_FALSE(comes_to_serve(rig, "east-1"));
+  EXPECT_THAT(causes_of(rig.fresh_status("east")), HasSubstr("--trust-etcd"));
   ASSERT_OK(rig.confirm("east", /*trusts_etcd=*/true));
-  rig.run_for(10s);
-  ASSERT_EQ(rig.key().owner().node(), "east-1");
-  rig.network().heal_all();
-  rig.hosts().start_the_dead();
-  expect_no_loss(rig);
+  ASSERT_OK(rig.await_serving("east-1"));
+  expect_no_loss(rig, "east-1");
 }
 
 TEST(ForgottenHandover, AnHeirThatHasServedKeepsTheShard) {

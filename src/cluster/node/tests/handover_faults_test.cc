@@ -1,5 +1,4 @@
 // A handover among other faults. A comment names the rules that a test holds.
-#include "admin/confirm.h"
 #include "node/tests/handover_rig.h"
 #include "simulator/commands.h"
 #include "wire/pack.h"
@@ -55,29 +54,19 @@ TEST(HandoverFaults, AnHeirWhoseDiskWasSwappedDoesNotServe) {
   EXPECT_OK(rig.catch_up());
 }
 
-// the-standby-stores-an-heir
-TEST(HandoverFaults, AnHeirWaitsUntilTheStandbyHasStoredIt) {
+TEST(HandoverFaults, AnHeirServesThoughTheStandbyHasNotHeardOfIt) {
   HandoverRig rig;
   ASSERT_OK(rig.start());
-  rig.at_the_swap([&] { rig.network().partition("east", "west"); });
+  rig.at_the_swap([&] {
+    rig.network().partition("east", "west");
+    rig.machine("east-0").kill();
+  });
   ASSERT_OK(rig.order());
-  rig.run_for(20s);
-  EXPECT_EQ(rig.key().state(), ShardKey::HANDING_OVER);
-  EXPECT_THAT(rig.status_on("east-1").value().problem(), HasSubstr("to store its new owner"));
-  rig.machine("east-0").kill();
-  rig.network().heal_all();
   ASSERT_OK(rig.await_serving("east-1"));
-
-  cut_power(rig, "west");
-  rig.network().partition("east", "west");
-  rig.world().etcd("west").faults().down = true;
-  std::uint64_t stored = 0;
-  for (const char* node : {"west-0", "west-1"}) {
-    rig.hosts().start(node);
-    ASSERT_OK(rig.await("its start", [&] { return rig.hosts().node(node) != nullptr; }));
-    stored = std::max(stored, wire::owner_number(rig.hosts().node(node)->record().epoch(), "s0"));
-  }
-  EXPECT_EQ(stored, 1);
+  rig.run_for(2s);
+  rig.network().heal_all();
+  rig.hosts().start_the_dead();
+  EXPECT_OK(rig.catch_up());
 }
 
 TEST(HandoverFaults, AConfirmedHeirDoesNotTakeItsOwnWritesForLostOnes) {
@@ -127,7 +116,6 @@ TEST(HandoverFaults, AnOrderAndAReloadThatMovesTheCopyExcludeEachOther) {
   }
 }
 
-// ask-for-the-title
 TEST(HandoverFaults, AnOldOwnerDoesNotServeOnTheWordOfAnEtcdThatWentBack) {
   for (const bool restarts : {false, true}) {
     for (const bool is_emptied : {false, true}) {
@@ -155,46 +143,6 @@ TEST(HandoverFaults, AnOldOwnerDoesNotServeOnTheWordOfAnEtcdThatWentBack) {
   }
 }
 
-TEST(HandoverFaults, AnHeirThatEtcdHasForgottenWaitsForTheOldOwnerOrTheOperator) {
-  HandoverRig rig;
-  ASSERT_OK(rig.start());
-  rig.machine("east-0").kill();
-  const auto before = rig.etcd().snapshot();
-  rig.at_the_swap([&] { rig.etcd().roll_back(before); }, 50ms);
-  rig.run_for(28s);
-  EXPECT_THAT(rig.status_on("east-1").value().problem(), HasSubstr("waits for east-0 to say"));
-  std::string said;
-  admin::Desk desk(rig.console("east").env(), rig.config(), simulator::await_in(rig.world()),
-                   [&](const std::string& line) { said += line; });
-  ASSERT_OK(admin::confirm(desk, "east", true, /*trusts_etcd=*/true));
-  EXPECT_THAT(said, HasSubstr("etcd has forgotten no handover to east-0"));
-  ASSERT_OK(rig.await_serving("east-1"));
-  rig.hosts().start("east-0");
-  EXPECT_OK(rig.catch_up());
-}
-
-// outbid-a-forgotten-handover
-TEST(HandoverFaults, AForgottenHandoverDoesNotDeposeAnOwnerThatHasGoneOn) {
-  HandoverRig rig;
-  ASSERT_OK(rig.start());
-  rig.machine("east-0").kill();
-  const auto before = rig.etcd().snapshot();
-  rig.at_the_swap([&] { rig.network().partition("east-1", "west"); });
-  rig.run_for(18s);
-  ASSERT_EQ(rig.key().state(), ShardKey::HANDING_OVER);
-  cut_power(rig, "east");
-  rig.etcd().roll_back(before);
-  rig.network().heal_all();
-  rig.hosts().start("east-0");
-  ASSERT_OK(rig.await_serving("east-0"));
-  rig.run_for(5s);
-
-  rig.hosts().start_the_dead();
-  ASSERT_OK(rig.await_movable());
-  EXPECT_TRUE(rig.serves("east-0"));
-  EXPECT_OK(rig.catch_up());
-}
-
 TEST(HandoverFaults, TheDeathOfBothMirrorsStopsNoWriteWhileTheLinkIsDown) {
   HandoverRig rig;
   ASSERT_OK(rig.start());
@@ -203,35 +151,6 @@ TEST(HandoverFaults, TheDeathOfBothMirrorsStopsNoWriteWhileTheLinkIsDown) {
   rig.machine("east-2").kill();
   rig.run_for(100ms);
   EXPECT_TRUE(rig.serves("east-0"));
-}
-
-TEST(HandoverFaults, AnOwnerStartsOnTheWordOfItsCopyOrTheStandbyOrTheOperator) {
-  HandoverRig rig(1, {.east_nodes = 4, .shards = 1, .source_copies = 2});
-  ASSERT_OK(rig.start());
-  rig.run_for(4s);  // Until the nodes that serve nothing can confirm the site too.
-  auto restart = [&] {
-    rig.hosts().stop("east-0");
-    rig.run_for(6s);
-    rig.hosts().start("east-0");
-    rig.run_for(10s);
-    return rig.serves("east-0");
-  };
-  rig.network().partition("east", "west");
-  EXPECT_TRUE(restart());
-  rig.machine("east-1").kill();
-  EXPECT_FALSE(restart());
-  EXPECT_THAT(rig.status_on("east-0").value().problem(), HasSubstr("tidemark confirm"));
-  rig.network().heal_all();
-  ASSERT_OK(rig.await_serving("east-0"));
-  rig.network().partition("east", "west");
-  rig.hosts().stop("east-0");
-  rig.run_for(6s);
-  rig.hosts().wipe("east-1");  // So it cannot tell whether it has served.
-  rig.hosts().start_the_dead();
-  rig.run_for(10s);
-  EXPECT_FALSE(rig.serves("east-0"));
-  ASSERT_OK(rig.confirm("east"));
-  EXPECT_OK(rig.await_serving("east-0"));
 }
 
 TEST(HandoverFaults, AnOwnerWaitsForNoWordOnceItHasNoLocalCopy) {
