@@ -51,7 +51,7 @@ The others stay.
 
 - `wire::raise`, `refills`, `Ballot`'s larger quorum, `CapKeeper`, `ForgottenDetaches`, `fenced_under` and `owed` put back what etcd has lost. Doubt alone cannot.
 - A peer's later position still voids a seal, and the note on going alone feeds that. They are proof, and so outweigh a wrong `--trust-etcd`.
-- The six repairs of ownership wait for a vote among the shard's nodes.
+- The six repairs of ownership have since given way to [a vote](votes.md).
 
 ## Cost
 

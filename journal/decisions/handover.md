@@ -29,6 +29,8 @@ of 21 ms, a test holds an ordered handover to 1.5 s, and one after a lost host t
 
 ## An etcd that goes back
 
+[A vote](votes.md) has since replaced all of this section, and the wait for the standby.
+
 The swap in etcd decides, and cannot be the only memory of it. An old owner that meets its own old value would swap it, and answer.
 So an owner that may have been handed over needs the word of its heir or of the standby. That costs P4 an exception: with the link down
 and the local copy away, a shard that restarts waits for `tidemark confirm`.

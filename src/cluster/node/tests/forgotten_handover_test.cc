@@ -93,7 +93,7 @@ TEST(ForgottenHandover, OnlyOneOfTwoRivalsWins) {
     ASSERT_OK(rig.start());
     rig.machine("east-0").pause();
     const auto before = rig.etcd().snapshot();
-    for (const char* node : {"east-1", "east-2"}) rig.machine(node).timing().disk = {1ms, 8ms};
+    for (const char* node : {"east-1", "east-2"}) rig.machine(node).timing().disk = 3ms;
     rig.at_the_swap(
         [&] {
           rig.network().partition("east", "west");
