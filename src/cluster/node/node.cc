@@ -37,7 +37,7 @@ std::vector<std::string> inherited_votes(env::Disk& disk, const config::Config& 
                                          const config::Node& self, const wire::Epoch& epoch,
                                          bool has_shards) {
   const auto files = disk.list(self.data_dir).value_or(std::vector<std::string>{});
-  if (std::ranges::count(files, "votes") > 0) return {};
+  if (std::ranges::count(files, "owners") > 0) return {};
   if (!has_shards && std::ranges::count(files, "notes") == 0) return {};
   std::vector<std::string> shards;
   for (const auto& [name, shard] : config.shards) {
@@ -90,7 +90,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
             std::bind_front(&Node::give_word, this),
             [this](const std::string& shard) { return config_.shards.contains(shard); }});
     ballot_box_.emplace(
-        env, self_.data_dir + "/votes",
+        env, self_.data_dir + "/owners",
         inherited_votes(env.disk, config, self_, record().epoch(), !began_empty_),
         notes::BallotBox::Events{
             [this]() -> const wire::Epoch& { return record().epoch(); },

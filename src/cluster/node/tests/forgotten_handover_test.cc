@@ -30,6 +30,7 @@ Status forget_a_decided_handover(HandoverRig& rig) {
     return fail("it was not handed over");
   }
   cut_power(rig, "east");
+  rig.run_for(100ms);  // A write of the site's record may be on its way.
   rig.etcd().roll_back(before);
   return {};
 }

@@ -26,16 +26,24 @@ TEST(HandoverFaults, APowerCutAtAnyStepLosesNothing) {
   }
 }
 
-TEST(HandoverFaults, TheShardGoesBackIfItsHeirDiesBeforeItServes) {
-  HandoverRig rig;
-  ASSERT_OK(rig.start());
-  rig.at_the_swap([&] { rig.machine("east-1").kill(); }, 50ms);
-  ASSERT_OK(rig.order());
-  ASSERT_OK(rig.await_serving("east-0"));
-  EXPECT_EQ(rig.key().owner().number(), 2);
-  rig.run_for(1s);
-  rig.hosts().start("east-1");
-  EXPECT_OK(rig.catch_up());
+TEST(HandoverFaults, TheShardGoesBackIfItsHeirDiesBeforeItUnseals) {
+  for (const bool has_inherited : {false, true}) {
+    SCOPED_TRACE(has_inherited);
+    HandoverRig rig;
+    ASSERT_OK(rig.start());
+    rig.at_the_swap([&] {
+      if (!has_inherited) return rig.machine("east-1").kill();
+      rig.etcd().faults().unreachable_from = {"east-1"};
+      rig.world().after(3s, [&] { rig.machine("east-1").kill(); });
+    });
+    ASSERT_OK(rig.order());
+    ASSERT_OK(rig.await_serving("east-0"));
+    EXPECT_EQ(rig.key().owner().number(), 2);
+    rig.run_for(1s);
+    rig.etcd().faults().unreachable_from.clear();
+    rig.hosts().start("east-1");
+    EXPECT_OK(rig.catch_up());
+  }
 }
 
 // inherit-only-the-seal

@@ -1,12 +1,11 @@
 // Something befalls an heir between its handover and its first answer.
 #include "node/tests/handover_rig.h"
 #include "simulator/commands.h"
-#include "wire/owners.h"
 
 namespace tidemark::node {
 namespace {
 
-TEST(UnluckyHeir, ThatTheOldOwnerHasFedPastTheSealHandsTheShardBack) {
+TEST(UnluckyHeir, ThatTheOldOwnerHasFedPastTheSealDoesNotGetTheShard) {
   HandoverRig rig;
   ASSERT_OK(rig.start());
   ASSERT_OK(rig.catch_up());
@@ -18,9 +17,9 @@ TEST(UnluckyHeir, ThatTheOldOwnerHasFedPastTheSealHandsTheShardBack) {
     rig.network().isolate("east-2");
     rig.etcd().faults().unreachable_from = {"east-0", "east-1"};
   });
-  ASSERT_OK(rig.await("the handover", [&] {
-    return wire::owner_number(rig.hosts().node("east-2")->record().epoch(), "s0") == 1;
-  }));
+  ASSERT_OK(
+      rig.await("the swap", [&] { return rig.key().state() == mirror::ShardKey::HANDING_OVER; }));
+  rig.run_for(100ms);
   rig.etcd().faults().unreachable_from = {"east-2"};
   rig.etcd().roll_back(before);
   rig.machine("east-0").resume();
@@ -33,6 +32,7 @@ TEST(UnluckyHeir, ThatTheOldOwnerHasFedPastTheSealHandsTheShardBack) {
   rig.run_for(10s);
   rig.network().heal_all();
   ASSERT_OK(rig.await_movable());
+  EXPECT_EQ(rig.key().owner().number(), 0);
   EXPECT_OK(rig.catch_up());
 }
 

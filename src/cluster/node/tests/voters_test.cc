@@ -93,7 +93,7 @@ TEST(Voters, DisksFromBeforeThereWereVotesCountAtOnce) {
   rig.run_for(6s);
   rig.etcd().restart_all();
   for (const char* node : {"east-0", "east-2"}) {
-    ASSERT_OK(rig.machine(node).disk().remove("/data/votes"));
+    ASSERT_OK(rig.machine(node).disk().remove("/data/owners"));
     rig.hosts().start(node);
   }
   EXPECT_OK(rig.await_serving("east-0", "s0", 10s));

@@ -9,7 +9,7 @@
 namespace tidemark::notes {
 namespace {
 
-constexpr const char* kPath = "/data/votes";
+constexpr const char* kPath = "/data/owners";
 
 class Voters {
  public:
