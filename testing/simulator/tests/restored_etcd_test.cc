@@ -192,7 +192,7 @@ TEST(RestoredEtcd, AConfirmedHeirDoesNotServeWithoutTheOldOwnersLaterWrites) {
   cluster.run_for(3s);
   ASSERT_OK(cluster.confirm("east"));
   EXPECT_FALSE(cluster.world().run_until([&] { return serves(cluster, "east-1"); }, 20s));
-  EXPECT_THAT(status::causes_of(cluster.fresh_status("east")), HasSubstr("--trust-etcd"));
+  EXPECT_THAT(status::causes_of(cluster.fresh_status("east")), HasSubstr("start that node again"));
   cluster.hosts().start("east-0");
   EXPECT_TRUE(cluster.world().run_until([&] { return serves(cluster, "east-0"); }, 20s));
 }
