@@ -1,6 +1,7 @@
 """What releases 0.2.0 and 0.2.1 stored, and this build takes over."""
 
 import os
+import time
 import tomllib
 from contextlib import suppress
 
@@ -121,21 +122,23 @@ def test_a_handover_that_was_under_way_ends(old: Deployment, heir_has_heard: boo
     def logs(text: str) -> bool:
         return any(text in log.read_text() for log in old.scratch.glob("east-?.log"))
 
+    def can_hand_over() -> bool:
+        return bool(old.status("east")["shards"]["shard-0"]["can_hand_over"])
+
     old.init()
     old.start()
     written = write(old)
-    wait_until(lambda: all(place["can_hand_over"]
-                           for place in old.status("east")["shards"].values()), "local copies")
     old.wait_until_replicated()
+    wait_until(can_hand_over, "a local copy")
+    wait_until(lambda: old.status("east")["mirrored_shards"] == 3, "mirrors")
     kill(old, "east-0")
-    wait_until(lambda: all(place["can_hand_over"] for place in old.status("east")["shards"].values())
-               and logs("standing in for its node"), "the seal")
-    # The heir then waits for the standby to store it.
-    kill(old, *NODES[:3])
-    if heir_has_heard:
-        wait_until(lambda: logs("was handed over to this node"), "the handover")
+    wait_until(lambda: logs("standing in for its node") and can_hand_over(), "the seal")
+    deadline = time.monotonic() + 60
+    while heir_has_heard and not logs("was handed over to this node"):
+        assert time.monotonic() < deadline
+        time.sleep(0.001)  # It would serve within tens of milliseconds.
 
-    kill(old, *NODES)
+    kill(old, *reversed(NODES))
     old.program = old.command_program = BIN / "tidemark"
     for node in NODES:
         if node != "east-0":
