@@ -80,6 +80,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Keeping cuts going without a source node](decisions/takeover.md)
 - [Transport: filling a long link from the loop that also serves NBD](decisions/transport.md)
 - [Two images](decisions/two-images.md)
+- [Three nodes vote on who owns a shard](decisions/votes.md)
 - [Who gives the site-wide answer](decisions/watch.md)
 - [A way back that destroys nothing](decisions/way-back.md)
 - [Who may write when a name has two users](decisions/who-may-write.md)
