@@ -36,6 +36,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The lab's network](decisions/lab-link.md)
 - [The layout of the tree](decisions/layout.md)
 - [The lease: an old owner answers nothing](decisions/lease.md)
+- [Linking, the allocator, and profile-guided builds](decisions/linking.md)
 - [Local copies](decisions/local-copies.md)
 - [The manual](decisions/manual.md)
 - [Block devices and targets](decisions/map.md)
@@ -66,6 +67,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Rolling one database back](decisions/rollback.md)
 - [Second copies after a promotion](decisions/second-copies-after-promotion.md)
 - [The second copy at the target](decisions/second-copy.md)
+- [A write's way through its own host](decisions/serving.md)
 - [Set-up and packaging](decisions/setup.md)
 - [A shard's life, and the judge of its disk](decisions/shard-states.md)
 - [Shipping, the backlog's place, and commit](decisions/shipping.md)
