@@ -75,7 +75,6 @@ class Primary {
   bool is_present() const { return gate_.is_joined(); }  // As in takeover::Guard.
   bool must_start_again() const { return guard_ && guard_->is_claimed() && !is_sealing_; }
   bool is_handing_over() const { return is_handing_over_; }
-  bool has_shipped_past(Lsn lsn) const { return guard_ && guard_->last_delivered() > lsn; }
   bool may_be_handed_over() const { return guard_ && guard_->may_be_handed_over(); }
   // Call before close(), unless the process is ending: etcd then learns of the last writes.
   void note_the_end();
@@ -86,13 +85,19 @@ class Primary {
   std::optional<Lsn> committed() const;
 
  private:
+  struct Marks {
+    Lsn head{};
+    Lsn durable{};
+    Lsn answerable{};
+  };
+
   void seek_start_check(const Options& options);
   StartCheck::Site start_check_site() const;
   void on_home();
   Lsn reached() const;
   takeover::Guard::Options guard_options() const;
   mirror::proto::HeirTerms heir_terms() const;
-  std::unique_ptr<takeover::Title> ask_for_title(Callback<> on_clear);
+  bool may_have_an_heir();
   void seal(mirror::ShardKey::Cause cause, const Error& reason, Callback<> done);
   void update_files(Nanos until, Callback<> done);
   void describe_handover(admin::proto::ShardStatus& status) const;
@@ -105,6 +110,7 @@ class Primary {
   void take_cut(const cut::CompleteCut& cut);
   void ship();
   void append_owed_note();
+  bool is_only_on_the_way();
   void watch_long_writes();
   void make_room_for_a_long_write();
   void on_answerable();
@@ -119,6 +125,7 @@ class Primary {
   std::function<bool(const cut::CompleteCut&)> on_cut_;
   std::vector<std::string> standby_nodes_;
   std::string heir_;  // Its local copy. Empty if it has none.
+  std::string third_voter_;
   mirror::proto::HeirTerms layout_sums_;
   bool has_bequeathed_ = false;  // In this run, with a bar that may end unknown to it.
   std::function<std::string()> bar_;
@@ -131,6 +138,7 @@ class Primary {
   std::unique_ptr<ship::Sender> sender_;  // While it takes part in cuts, unless it is paused.
   std::unique_ptr<takeover::LocalFeed> local_feed_;  // Beside it, unless that feeds the same copy.
   std::optional<Lsn> last_committed_;                // As an earlier sender heard.
+  Marks marks_;                                      // As last seen.
   bool is_paused_ = false;
   bool owes_note_ = false;
   bool long_write_waits_ = false;
