@@ -32,6 +32,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Handing a shard over](decisions/handover.md)
 - [Asking the second mirror, and going alone](decisions/hedging.md)
 - [Drills, verify and history](decisions/history.md)
+- [A surge waits at the sources, oldest first](decisions/horizon.md)
 - [JSON and exit codes](decisions/json.md)
 - [The lab's network](decisions/lab-link.md)
 - [The layout of the tree](decisions/layout.md)
@@ -71,6 +72,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Set-up and packaging](decisions/setup.md)
 - [A shard's life, and the judge of its disk](decisions/shard-states.md)
 - [Shipping, the backlog's place, and commit](decisions/shipping.md)
+- [Leaving a standby copy that has gone silent](decisions/silent-standby.md)
 - [The simulator does what operators do](decisions/simulated-operators.md)
 - [Checking every cut in a simulated group](decisions/simulator.md)
 - [What gives way on a full disk](decisions/snapshots-on-a-full-disk.md)
@@ -86,6 +88,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Who gives the site-wide answer](decisions/watch.md)
 - [A way back that destroys nothing](decisions/way-back.md)
 - [Who may write when a name has two users](decisions/who-may-write.md)
+- [Background work and a full machine](decisions/yielding.md)
 
 ## Measurements
 
@@ -295,6 +298,8 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N146: moving both standby copies in turn ended the history, unsaid](bugs/moving-copies-ends-the-history.md)
 - [A link that drops large packets passes for a backlog now and then](bugs/mtu-black-hole-passes-for-a-backlog.md)
 - [N1: an adopted namesake on a host that missed the removal](bugs/n01-namesake-after-a-missed-removal.md)
+- [N164: slow commits fell ever further behind the cuts](bugs/n164-commits-fall-behind.md)
+- [N165: slow disks left etcd without a leader](bugs/n165-slow-etcd-disks.md)
 - [N23: losing the first rack silenced the site's alerts](bugs/n23-one-rack-silences-alerts.md)
 - [N24: a dead source's databases were not called down](bugs/n24-dead-source-looks-served.md)
 - [N25: a database on two hosts was started on both](bugs/n25-split-database-on-both-hosts.md)
