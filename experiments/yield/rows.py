@@ -10,6 +10,7 @@ A row is levers joined by "+":
     confine  The standby keeps to the cores of background work
     nice     Background work and the whole standby are 10 nicer, and never preempt
     idle     They run as SCHED_IDLE
+    east     Those two leave the standby alone
     tls      A source's threads for large messages count as background work
     50ms     The period of cuts
 """
@@ -30,7 +31,7 @@ def change(thread: int, name: str, is_standby: bool, levers: list[str]) -> None:
     waits = is_standby or is_batch or (name == "tls" and "tls" in levers)
     if not waits and "all" in levers:
         os.sched_setaffinity(thread, CORES)
-    if name == "cores" or not waits:
+    if name == "cores" or not waits or (is_standby and "east" in levers):
         return
     if "confine" in levers and is_standby:
         os.sched_setaffinity(thread, BACKGROUND)
