@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
-#include <vector>
+#include <span>
 
 #include "cut/protocol.h"
 
@@ -13,11 +13,13 @@ namespace {
 constexpr std::size_t kMostExchanges = 32;
 constexpr Nanos kOldestExchange = 1s;
 constexpr std::size_t kFewestExchanges = 4;
-constexpr Nanos kFresh = 300ms;  // The drift allowance of an older one would only widen the window.
+constexpr Nanos kFresh = 300ms;  // The drift allowance of an older one would only widen the bound.
 constexpr Nanos kSlack = 20us;
 constexpr int kPatientFactor = 10;
 
-// A window has room for the exchange that ranks this many eighths down from the best.
+constexpr std::size_t kSlowEighths = 7;
+
+// A forecast has room for the exchange that ranks this many eighths down from the best.
 constexpr std::size_t kAmpleEighths = 6;   // If that is free,
 constexpr std::size_t kScarceEighths = 4;  // and at least this.
 
@@ -47,43 +49,47 @@ void ClockBound::add(const Exchange& exchange) {
   }
 }
 
-std::optional<Window> ClockBound::window(Nanos leader_time, Nanos now, Nanos longest_hold,
-                                         bool patient) const {
+std::optional<Forecast> ClockBound::forecast(Nanos leader_time, Nanos now, Nanos longest_hold,
+                                             bool patient) const {
   if (is_far()) {
     const Exchange best = std::ranges::min(exchanges_, {}, &Exchange::round_trip);
     const Nanos room = best.round_trip() / 4;
-    const Nanos closes = best.surely_after(leader_time) + 2 * room;
-    return Window{best.surely_before(leader_time) - room, closes, closes, Nanos::max(), true};
+    const Nanos before = best.surely_before(leader_time) - room;
+    const Nanos passed = best.surely_after(leader_time) + 2 * room;
+    return Forecast{before, before, before, passed, passed + 1ns, 0ns, Nanos::max(), true};
   }
   // The two directions queue independently, so each edge is ranked on its own.
-  std::vector<Nanos> opens;
-  std::vector<Nanos> closes;
-  opens.reserve(exchanges_.size());
-  closes.reserve(exchanges_.size());
+  std::array<Nanos, kMostExchanges> opens{};
+  std::array<Nanos, kMostExchanges> closes{};
+  std::size_t count = 0;
   Nanos oldest = now;
   for (const Exchange& exchange : exchanges_) {
     if (now - exchange.sent > kOldestExchange) continue;
     oldest = std::min(oldest, exchange.sent);
-    opens.push_back(exchange.surely_before(leader_time));
-    closes.push_back(exchange.surely_after(leader_time));
+    opens[count] = exchange.surely_before(leader_time);
+    closes[count++] = exchange.surely_after(leader_time);
   }
-  if (opens.empty()) return std::nullopt;
-  std::ranges::sort(opens, std::greater{});
-  std::ranges::sort(closes);
+  if (count == 0) return std::nullopt;
+  std::ranges::sort(std::span(opens).first(count), std::greater{});
+  std::ranges::sort(std::span(closes).first(count));
 
   const int factor = patient ? kPatientFactor : 1;
-  const auto ranked = [&](std::size_t eighths) {
-    const std::size_t rank = opens.size() * eighths / 8;
-    return Window{opens[rank] - kSlack * factor, closes[0], closes[rank] + kSlack * factor,
-                  oldest + kLongestEvidence};
+  const Nanos slack = kSlack * factor;
+  const auto width_at = [&](std::size_t eighths) {
+    return closes[count * eighths / 8] - opens[count * eighths / 8] + 2 * slack;
   };
   std::size_t eighths = kAmpleEighths;
-  while (eighths > kScarceEighths && ranked(eighths).width() > kWideBound * factor) --eighths;
-  Window window = ranked(eighths);
+  while (eighths > kScarceEighths && width_at(eighths) > kWideBound * factor) --eighths;
+  const Nanos core = closes[0] - opens[0];
   // A hold can give up the room at the close when it runs short of time, but not this.
-  const Nanos spare = std::max(longest_hold - kSlack - (closes[0] - opens[0]), 0ns);
-  window.opens = std::max(window.opens, opens[0] - spare / 2);
-  return window;
+  const Nanos spare = std::max(longest_hold - kSlack - core, 0ns);
+  return Forecast{.earliest = opens[0] - 2 * (width_at(kSlowEighths) - core),
+                  .opens = std::max(opens[count * eighths / 8] - slack, opens[0] - spare / 2),
+                  .before = opens[0],
+                  .passed = closes[0],
+                  .closes = closes[count * eighths / 8] + slack,
+                  .slowest = width_at(kSlowEighths),
+                  .expires = oldest + kLongestEvidence};
 }
 
 std::optional<Nanos> ClockBound::width(Nanos now) const {
@@ -91,8 +97,8 @@ std::optional<Nanos> ClockBound::width(Nanos now) const {
   if (is_far()) return least_round_trip();
   const Exchange& newest = exchanges_.back();
   const auto present =
-      window(newest.leader + (now - newest.received), now, kOldestExchange, /*patient=*/false);
-  return present ? std::optional(present->width()) : std::nullopt;
+      forecast(newest.leader + (now - newest.received), now, kOldestExchange, /*patient=*/false);
+  return present ? std::optional(present->closes - present->opens) : std::nullopt;
 }
 
 bool ClockBound::is_far() const {

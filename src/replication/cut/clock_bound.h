@@ -17,20 +17,24 @@ struct Exchange {
   Nanos leader{};  // The leader's reading, taken between the other two.
   Nanos received{};
   Nanos turnaround{};  // The probe had reached the leader this long before its reading.
+  Nanos sent_at_boot{};
 
   Nanos round_trip() const { return received - sent - turnaround; }
   Nanos surely_before(Nanos leader_time) const;
   Nanos surely_after(Nanos leader_time) const;
 };
 
-// The local readings between which the leader's clock passes a cut's time.
-struct Window {
-  Nanos opens{};
-  Nanos passed{};  // By the best exchange. What follows is room for the check.
+// When the leader's clock will pass a cut's time, in local readings. The first five come in this
+// order. Only `before` and `passed` are evidence, and the rest plan the holds.
+struct Forecast {
+  Nanos earliest{};  // A slow later exchange may move the cut this far back.
+  Nanos opens{};     // From here to `closes` there is room for an ordinary one.
+  Nanos before{};    // These two are by the best exchange in each direction.
+  Nanos passed{};
   Nanos closes{};
+  Nanos slowest{};  // The round trip of a slow one.
   Nanos expires{};  // A later exchange than this says nothing against a second clock fault.
   bool is_far = false;
-  Nanos width() const { return closes - opens; }
 };
 
 class ClockBound {
@@ -39,12 +43,11 @@ class ClockBound {
   void add(const Exchange& exchange);
   void clear() { exchanges_.clear(); }
 
-  // None without an exchange in the last second. It is wider than the best exchanges allow, as
-  // far as the hold limit leaves room, so that a later and ordinary exchange can confirm it.
-  std::optional<Window> window(Nanos leader_time, Nanos now, Nanos longest_hold,
-                               bool patient) const;
+  // None without an exchange in the last second. It has as much room as the hold limit leaves.
+  std::optional<Forecast> forecast(Nanos leader_time, Nanos now, Nanos longest_hold,
+                                   bool patient) const;
   std::optional<Nanos> width(Nanos now) const;
-  bool is_far() const;  // See kFarRoundTrip. Its windows then have room for a probe at each edge.
+  bool is_far() const;  // See kFarRoundTrip. Its forecasts then have room for a probe at each edge.
   Nanos least_round_trip() const;               // There is an exchange.
   std::optional<Nanos> newest_reading() const;  // Of the leader's clock.
 

@@ -18,13 +18,10 @@ class BoundedTimeCuts final : public Cuts {
   ~BoundedTimeCuts() override { env_.network.listen(kService, {}); }
 
   void set_leader(const std::string& node) override {
-    Stats before;
-    member_.fill(before);
-    if (!leader_ && before.bound_width) own_bound_ = *before.bound_width;
     if (node != options_.node) {
       leader_.reset();
     } else if (!leader_) {
-      leader_.emplace(env_, options_, own_bound_, member_.silence());
+      leader_.emplace(env_, options_, member_.last_width(), member_.silence());
     }
     member_.follow(node);
   }
@@ -51,7 +48,7 @@ class BoundedTimeCuts final : public Cuts {
       leader_->on_shards_changed();
     }
     member_.timeline().retune(options_);
-    if (ends_term && leader_) leader_.emplace(env_, options_, own_bound_);
+    if (ends_term && leader_) leader_.emplace(env_, options_, member_.last_width());
   }
 
   Budget& budget() override { return member_.timeline().budget(); }
@@ -69,7 +66,6 @@ class BoundedTimeCuts final : public Cuts {
   env::Env env_;
   Options options_;
   Member member_;
-  Nanos own_bound_{};  // When it last followed another node.
   std::optional<Leader> leader_;
 };
 

@@ -11,7 +11,10 @@ namespace {
 constexpr Nanos kLeastLateness = 200us;
 constexpr Nanos kMostLateness = 500us;
 constexpr Nanos kTimerPadding = 15us;  // Timers run on another clock, which may be slewed.
+constexpr Nanos kDrift = 1us;
 constexpr std::size_t kBuckets = 16;
+constexpr Nanos kLeastStep = 50us;
+constexpr int kFallsInARise = 9;
 
 std::size_t bucket_of(Nanos held) {
   const auto micros = std::chrono::ceil<std::chrono::microseconds>(std::max<Nanos>(held, 1ns));
@@ -29,12 +32,26 @@ Holds::Holds(env::Env env, Nanos limit, Budget& budget, Callback<Ticket> on_rele
       histogram_(kBuckets) {}
 
 Nanos Holds::longest_allowed(bool patient, Nanos round_trip) const {
+  const Nanos lateness = std::max(2 * mean_lateness_, peak_lateness_ * 9 / 8);
   return (patient ? std::clamp(2 * round_trip, kPatientHold, 2 * kWidestBound) : limit_) -
-         kTimerPadding - std::clamp(2 * mean_lateness_, kLeastLateness, kMostLateness);
+         kTimerPadding - kDrift - std::clamp(lateness, kLeastLateness, kMostLateness);
+}
+
+// No margin would have covered a later timer, so counting more of it would only cost cuts.
+void Holds::note_lateness(Nanos lateness) {
+  mean_lateness_ += (std::clamp(lateness, 0ns, kMostLateness) - mean_lateness_) / 16;
+  peak_lateness_ -= peak_lateness_ / 256;
+  if (lateness <= kMostLateness) peak_lateness_ = std::max(peak_lateness_, lateness);
+}
+
+void Holds::note_ready(Nanos took) {
+  const Nanos rise = std::max(harmless_length_ / 32, kLeastStep);
+  harmless_length_ += took > harmless_length_ ? rise : -rise / kFallsInARise;
 }
 
 void Holds::add(const Gate& owner, Ticket ticket, Nanos now, Nanos until, Callback<> reply) {
-  held_.push_back({&owner, ticket, now, until, std::move(reply)});
+  const bool is_harmless = until - time_of(ticket) <= harmless_length_;
+  held_.push_back({&owner, ticket, now, until, is_harmless, std::move(reply)});
   if (!timer_->is_set() || until < timer_due_) set_timer(until, now);
 }
 
@@ -58,7 +75,9 @@ void Holds::release_if(Predicate is_due) {
       if (held.until - held.since > limit_) last_long_hold_ = held.since;
     }
     // A wait for the processor would have delayed this reply anyway.
-    budget_.note_hold(std::min(length, held.until - held.since + kLeastLateness));
+    if (!held.is_harmless) {
+      budget_.note_hold(std::min(length, held.until - held.since + kLeastLateness));
+    }
     on_release_(held.ticket);
     held.reply();
   }
@@ -66,8 +85,7 @@ void Holds::release_if(Predicate is_due) {
 
 void Holds::on_timer() {
   const Nanos now = env_.clock.steady();
-  // No margin would have covered a later timer, so counting more of it would only cost cuts.
-  mean_lateness_ += (std::clamp(now - timer_due_, 0ns, kMostLateness) - mean_lateness_) / 16;
+  note_lateness(now - timer_due_ - kTimerPadding);
   release_if([due = std::max(now, timer_due_)](const Held& held) { return held.until <= due; });
   if (held_.empty()) return;
   set_timer(std::ranges::min_element(held_, {}, &Held::until)->until, env_.clock.steady());

@@ -12,8 +12,10 @@ constexpr std::size_t kMostShards = 1U << 17U;
 constexpr std::size_t kMembersPerSlice = 8;
 constexpr Nanos kNameBlockersAfter = 1s;
 constexpr Nanos kHopelessBound = 15ms;  // Patient cuts would hold every node for long.
+constexpr Nanos kLateVouch = 200ms;     // After the probe that should have brought it.
 constexpr Nanos kLateMemory = 2s;
-constexpr Nanos kTimeToCall = 300ms;  // For running nodes to find a new leader.
+constexpr Nanos kTimeForPatience = 20s;  // A patient cut comes sooner.
+constexpr Nanos kTimeToCall = 300ms;     // For running nodes to find a new leader.
 // After a patient cut, so that the standby has it of every shard before a later one of most.
 constexpr Nanos kGatheringTail = 200ms;
 constexpr Nanos kTimeToShip = 1500ms;   // On top of that, once a laggard has vouched for it.
@@ -36,16 +38,11 @@ Status check_hello(const wire::Hello& hello, const Options& options) {
 
 }  // namespace
 
-// Numbers are of no use while a member vouches for nothing.
-bool Leader::Session::is_excused(Nanos now) const {
-  return now < late_until && last_vouch > now - kLateMemory &&
-         rule_holds("late-node-holds-up-nobody");
-}
-
 Leader::Leader(env::Env env, const Options& options, Nanos own_bound, Nanos silence)
     : env_(env),
       options_(options),
       own_bound_(own_bound),
+      began_at_(env.clock.steady()),
       term_(draw_term(env.loop)),
       schedule_(options, env.clock.steady()),
       timer_(env.loop.timer([this] { advance(); })) {
@@ -95,6 +92,9 @@ void Leader::drop(const std::string& node) {
   const auto session = sessions_.find(node);
   if (session == sessions_.end()) return;
   roster_changed_ |= !session->second.shards.empty();
+  for (const std::uint32_t shard : session->second.shards) {
+    laggards_.note_missing(shard, session->second.last_heard);
+  }
   sessions_.erase(session);
   advance();
 }
@@ -112,25 +112,26 @@ Status Leader::on_message(const std::string& node, const env::Message& message) 
   if (session.channel->queued_bytes() > kMostQueuedBytes) return fail("it does not read");
 
   session.last_heard = env_.clock.steady();
+  if (parsed->wrote()) schedule_.note_write(session.last_heard);
   if (parsed->has_probe()) on_probe(session, parsed->probe(), message.arrived);
   if (parsed->has_hello()) on_hello(node, parsed->hello());
   if (parsed->has_claim()) TRY(on_claim(session, parsed->claim()));
   if (parsed->has_verdicts()) on_verdicts(session, parsed->verdicts());
-  if (parsed->wrote()) schedule_.note_write(env_.clock.steady());
   advance();
   return {};
 }
 
 void Leader::on_probe(Session& session, const wire::Probe& probe, std::optional<Nanos> arrived) {
+  session.bound_width = Nanos{probe.bound_width()};
+  on_verdicts(session, probe.verdicts());
   const Nanos now = env_.clock.steady();
+  number_due_cuts(now);
   wire::ToMember reply;
   wire::Echo& echo = *reply.mutable_echo();
   echo.set_time(now.count());
   echo.set_turnaround((now - arrived.value_or(now)).count());
-  echo.set_check_gap(schedule_.check_round(tally_.awaited().value_or(sessions_.size())).count());
-  reply.set_idle(schedule_.is_idle());
-  session.channel->send({.head = reply.SerializeAsString()});
-  session.bound_width = Nanos{probe.bound_width()};
+  echo.set_check_gap(schedule_.pace_checks(now, probe.is_repeat()).count());
+  tell(session, reply);
   // While a far node holds its replies, its clients may send nothing for which it would decline.
   if (session.bound_width <= kWidestNearBound || !is_gathered(now)) return;
   for (const std::uint32_t shard : session.shards) {
@@ -156,7 +157,9 @@ Status Leader::on_claim(Session& session, const wire::Claim& claim) {
   if (names_.size() + claim.shards_size() > kMostShards) return fail("it claims too many shards");
   std::vector<std::uint32_t> shards;
   for (const std::string& shard : claim.shards()) shards.push_back(index_of(shard));
-  roster_changed_ |= std::exchange(session.shards, shards) != shards;
+  numbering_.raise(claim.highest_number());
+  session.has_new_claim = std::exchange(session.shards, shards) != shards;
+  roster_changed_ |= session.has_new_claim;
   drop_silent_rivals(session);
   return {};
 }
@@ -174,7 +177,7 @@ void Leader::drop_silent_rivals(const Session& claimant) {
 
 void Leader::on_verdicts(Session& session, const wire::Verdicts& verdicts) {
   const Nanos now = env_.clock.steady();
-  tally_.raise_number(verdicts.highest_number());
+  numbering_.raise(verdicts.highest_number());
   if (session.shards.empty()) return;
   for (const std::int64_t time : verdicts.declined()) {
     for (const auto shard : session.shards) {
@@ -191,7 +194,7 @@ void Leader::on_verdicts(Session& session, const wire::Verdicts& verdicts) {
   }
   for (const std::int64_t time : verdicts.vouched()) {
     session.last_vouch = now;
-    if (now - Nanos{time} > vouch_timeout(options_.site_nodes.size())) {
+    if (now - Nanos{time} > std::min(grid_.stride, kLongestProbeGap) + kLateVouch) {
       session.late_until = now + kLateMemory;
     }
     open(Nanos{time}, now);
@@ -206,15 +209,13 @@ void Leader::on_verdicts(Session& session, const wire::Verdicts& verdicts) {
 
 void Leader::open(Nanos time, Nanos now) {
   if (!tally_.is_new(time) || time > now + kFurthestAhead) return;
-  std::vector<bool> is_excused(names_.size(), true);
+  std::vector<bool> is_left_out(names_.size(), true);
   for (const auto& [node, session] : sessions_) {
     for (const std::uint32_t shard : session.shards) {
-      if (session.is_excused(now)) laggards_.note_missing(shard, now);
-      is_excused[shard] =
-          !gets_its_chance(shard, time, now) && (session.is_excused(now) || is_laggard(shard, now));
+      is_left_out[shard] = is_passed_over(shard, time, now);
     }
   }
-  tally_.open(time, is_excused);
+  tally_.open(time, is_left_out);
 }
 
 bool Leader::is_laggard(std::uint32_t shard, Nanos now) const {
@@ -222,16 +223,13 @@ bool Leader::is_laggard(std::uint32_t shard, Nanos now) const {
 }
 
 bool Leader::is_gathered(Nanos cut_time) const {
-  return gathering_.first <= cut_time && cut_time < gathering_.second;
+  return gathering_.from <= cut_time && cut_time < gathering_.until;
 }
 
-// Though it is late: a far node's vouch for the patient cut always is.
-bool Leader::gets_its_chance(std::uint32_t shard, Nanos cut_time, Nanos now) const {
-  return is_gathered(cut_time) && laggards_.declines(shard, now);
-}
-
+// A patient cut is the chance of a laggard that runs.
 bool Leader::is_passed_over(std::uint32_t shard, Nanos cut_time, Nanos now) const {
-  return is_laggard(shard, now) && !gets_its_chance(shard, cut_time, now);
+  return is_laggard(shard, now) &&
+         !(cut_time == gathering_.patient && laggards_.declines(shard, now));
 }
 
 bool Leader::lacks_a_running_node(Nanos cut_time, Nanos now) const {
@@ -275,65 +273,105 @@ std::vector<std::uint32_t> Leader::unready_shards() const {
   return unready;
 }
 
+// No member places a cut later than this, and its next probe brings the verdict.
 Nanos Leader::deadline_of(Nanos cut_time) const {
-  return cut_time + vouch_timeout(options_.site_nodes.size()) +
-         (is_gathered(cut_time) ? schedule_.time_for_the_farthest() : 0ns);
+  return cut_time + kLongestEvidence + kLongestProbeGap +
+         (cut_time == gathering_.patient ? schedule_.time_for_the_farthest() : 0ns);
 }
 
 void Leader::time_out_cuts(Nanos now) {
   for (auto oldest = tally_.oldest_open(); oldest && now >= deadline_of(*oldest);
        oldest = tally_.oldest_open()) {
     const auto missing = tally_.missing(*oldest);
-    for (const std::uint32_t shard : missing) {
-      last_declined_[shard] = now;
-      laggards_.note_missing(shard, now);
-    }
-    for (auto& [node, session] : sessions_) {
-      if (session.shards.empty() || !std::ranges::binary_search(missing, session.shards[0]))
-        continue;
-      session.late_until = now + kLateMemory;
-      if (session.is_excused(now)) tally_.excuse(session.shards);
+    for (const auto& [node, session] : sessions_) {
+      if (session.last_vouch > *oldest) continue;
+      for (const std::uint32_t shard : session.shards) {
+        if (!std::ranges::binary_search(missing, shard)) continue;
+        last_declined_[shard] = now;
+        laggards_.note_missing(shard, *oldest);
+      }
     }
     tally_.fail(*oldest);
   }
+}
+
+void Leader::number_due_cuts(Nanos now) {
+  while (const std::optional<Nanos> time = numbering_.take_due(now)) {
+    const bool is_patient = time == gathering_.patient;
+    const bool makes_way = is_gathered(*time) && !is_patient;
+    makes_way || tally_.has_failed(*time) ? numbering_.refuse(*time)
+                                          : numbering_.give(*time, is_patient);
+  }
+}
+
+bool Leader::take_outcomes(Nanos now) {
+  const std::vector<Outcome> outcomes = tally_.take_outcomes();
+  for (const auto& [time, is_whole] : outcomes) {
+    if (!options_.passes_laggards) {
+      is_whole || !rule_holds("number-complete-cuts") ? numbering_.give(time, false)
+                                                      : numbering_.refuse(time);
+    }
+    if (!is_whole) numbering_.note_broken(time);
+    if (time == gathering_.patient) {
+      if (!is_whole) gathering_.until = time;
+      if (is_whole && gathering_.has_a_distant_laggard) gathering_.until += kTimeToShip;
+      if (is_whole) schedule_.note_gap_closed();
+    }
+    schedule_.note_outcome(now, is_whole && !lacks_a_running_node(time, now));
+  }
+  if (outcomes.empty()) return false;
+  note_bounds();
+  return !options_.passes_laggards;
+}
+
+void Leader::restart_grid(Nanos now) {
+  note_bounds();
+  note_absences(now);
+  for (auto& [node, session] : sessions_) {
+    if (std::exchange(session.has_new_claim, false)) session.told = numbering_.decided();
+  }
+  const bool had_cuts = std::exchange(has_cuts_, unready_shards().empty());
+  const Grid& grid = schedule_.restart(now, has_cuts_);
+  tally_.start_at(has_cuts_ ? grid.from : Nanos::max());
+  numbering_.restart(options_.passes_laggards ? grid : Grid{});
+  if (gathering_.patient >= now) gathering_ = {};
+  if (has_cuts_ || had_cuts) announce(grid, /*voids_earlier=*/true);
+}
+
+void Leader::revise_grid(Nanos now) {
+  const std::optional<Grid> grid = schedule_.revise(now);
+  if (!grid) return;
+  if (options_.passes_laggards) numbering_.follow(*grid);
+  announce(*grid, /*voids_earlier=*/false);
+  if (!grid->patient) return;
+  gathering_ = {grid->from, *grid->patient,
+                *grid->patient + kGatheringTail + schedule_.time_for_the_farthest(),
+                has_a_distant_laggard(now)};
+  const Nanos since = schedule_.last_complete();
+  if (std::exchange(warned_since_, since) == since) return;
+  env_.log.warn(
+      "no cut has completed for long: one may hold replies up to 20 ms, or two round trips to the "
+      "leader");
+}
+
+void Leader::announce(const Grid& grid, bool voids_earlier) {
+  grid_ = grid;
+  for (auto& [node, session] : sessions_) {
+    session.lacks_grid = true;
+    session.grid_voids_earlier |= voids_earlier;
+  }
+  broadcast();
 }
 
 void Leader::advance() {
   const Nanos now = env_.clock.steady();
   roster_changed_ |= now >= next_laggard_at_;
   if (!roster_changed_) time_out_cuts(now);
-  wire::ToMember news;
-  for (const Outcome& outcome : tally_.take_outcomes()) {
-    wire::Outcome& sent = *news.add_outcomes();
-    sent.set_time(outcome.time.count());
-    sent.set_number(outcome.number);
-    if (outcome.number != 0 && is_gathered(outcome.time)) schedule_.note_gap_closed();
-    if (outcome.number != 0 && tally_.is_rounded(outcome.time)) gathering_.second += kTimeToShip;
-    schedule_.note_outcome(now, outcome.number != 0 && !lacks_a_running_node(outcome.time, now));
-  }
-  if (roster_changed_ || !news.outcomes().empty()) note_bounds();
-  if (std::exchange(roster_changed_, false)) {
-    note_absences(now);
-    const bool had_cuts = std::exchange(has_cuts_, unready_shards().empty());
-    const Grid& grid = schedule_.restart(now, has_cuts_);
-    tally_.start_at(has_cuts_ ? grid.from : Nanos::max());
-    if (has_cuts_ || had_cuts) {
-      *news.mutable_grid() = to_wire(grid);
-      news.mutable_grid()->set_voids_earlier(true);
-    }
-  } else if (const auto grid = schedule_.revise(now)) {
-    *news.mutable_grid() = to_wire(*grid);
-    const Nanos tail = kGatheringTail + schedule_.time_for_the_farthest();
-    if (grid->patient) gathering_ = {grid->from, *grid->patient + tail};
-    if (grid->patient && has_a_distant_laggard(now)) tally_.round_up_at(*grid->patient);
-    const Nanos since = schedule_.last_complete();
-    if (grid->patient && std::exchange(warned_since_, since) != since) {
-      env_.log.warn(
-          "no cut has completed for long: one may hold replies up to 20 ms, or two round trips to "
-          "the leader");
-    }
-  }
-  if (news.has_grid() || !news.outcomes().empty()) broadcast(news);
+  const bool are_outcomes_awaited = take_outcomes(now);
+  number_due_cuts(now);
+  std::exchange(roster_changed_, false) ? restart_grid(now) : revise_grid(now);
+  const bool is_idle = schedule_.is_idle();
+  if (std::exchange(has_told_of_idleness_, is_idle) != is_idle || are_outcomes_awaited) broadcast();
 
   const auto oldest = tally_.oldest_open();
   const Nanos next = oldest ? deadline_of(*oldest) : next_laggard_at_;
@@ -351,10 +389,20 @@ void Leader::note_bounds() {
   schedule_.note_bounds(std::move(widths));
 }
 
-void Leader::broadcast(wire::ToMember& news) {
-  news.set_idle(schedule_.is_idle());
-  send_news(sessions_.size());
-  news_ = news.SerializeAsString();
+void Leader::tell(Session& session, wire::ToMember& message) {
+  message.set_idle(schedule_.is_idle());
+  session.awaits_news = false;
+  if (!session.shards.empty()) {
+    numbering_.tell(std::exchange(session.told, numbering_.decided()), message);
+    if (std::exchange(session.lacks_grid, false)) {
+      *message.mutable_grid() = to_wire(grid_);
+      message.mutable_grid()->set_voids_earlier(std::exchange(session.grid_voids_earlier, false));
+    }
+  }
+  session.channel->send({.head = message.SerializeAsString()});
+}
+
+void Leader::broadcast() {
   news_resumes_at_.clear();
   for (auto& [node, session] : sessions_) session.awaits_news = !session.shards.empty();
   send_news_in_slices();
@@ -364,8 +412,7 @@ bool Leader::send_news(std::size_t most_members) {
   for (auto next = sessions_.lower_bound(news_resumes_at_); next != sessions_.end(); ++next) {
     news_resumes_at_ = next->first;
     if (most_members-- == 0) return true;
-    Session& session = next->second;
-    if (std::exchange(session.awaits_news, false)) session.channel->send({.head = news_});
+    if (wire::ToMember news; next->second.awaits_news) tell(next->second, news);
   }
   return false;
 }
@@ -384,6 +431,9 @@ bool Leader::is_out_of_reach() const {
   // is slow, and only a leader that stays can bring a patient cut.
   const Nanos too_wide = 2 * options_.hold_limit;
   const bool is_odd_one = options_.passes_laggards && sessions_.size() > 2 && own_bound_ < too_wide;
+  const bool may_be_slow_all_over =
+      own_bound_ > kHopelessBound && rule_holds("a-slow-site-keeps-its-leader");
+  if (may_be_slow_all_over && env_.clock.steady() < began_at_ + kTimeForPatience) return false;
   // Of two nodes, each is as far from the other.
   const Nanos hopeless = options_.site_nodes.size() == 2 ? kWidestBound : kHopelessBound;
   auto is_hopeless = [&](const auto& entry) {
@@ -410,6 +460,9 @@ void Leader::fill(Stats& stats) const {
     for (const std::uint32_t shard : unready_shards()) blocking.insert(shard);
     for (std::uint32_t shard = 0; shard < names_.size() && !has_laggards; ++shard) {
       if (last_declined_[shard] > recently) blocking.insert(shard);
+    }
+    if (const auto oldest = tally_.oldest_open(); oldest && *oldest < recently && !has_laggards) {
+      for (const std::uint32_t shard : tally_.missing(*oldest)) blocking.insert(shard);
     }
   }
   for (const std::uint32_t shard : blocking) stats.blocking_shards.push_back(names_[shard]);

@@ -1,12 +1,13 @@
 // The leader of the cuts: serves its clock, keeps the grid and numbers the cuts. Loop thread only.
 //
-// Invariant: a cut is counted only if each shard has had the same one claimant since before its
-// time. So a node's vouch covers exactly the shards that it last claimed.
+// A cut is numbered as soon as its time has passed, and each member hears of it with its next echo.
+// A member uses the number only if it can place the cut. If it cannot, the standby never has that
+// cut of every shard, and commits a later one. So no shard's shipping waits for another's verdict,
+// and the tally only tells who fails and when to be patient. But a site that may pass no laggard
+// numbers only the cuts that all have vouched for.
 //
-// A node that answers late is not waited for, or its delay would hold up every shard's shipping.
-// It hears the cut's number like the others, and uses it only if it can vouch. If it cannot, the
-// standby never has that cut of every shard, and commits a later one. The same goes for a laggard,
-// except around a patient cut, which is its chance to be part of one.
+// Invariant: a member hears a cut's number only if, since before the cut's time, it alone has
+// claimed the shards that it claims now.
 #pragma once
 
 #include <map>
@@ -16,6 +17,7 @@
 
 #include "cut/cuts.h"
 #include "cut/laggards.h"
+#include "cut/numbering.h"
 #include "cut/protocol.h"
 #include "cut/schedule.h"
 #include "cut/tally.h"
@@ -42,9 +44,11 @@ class Leader {
     Nanos last_heard{};
     Nanos last_vouch = Nanos::min();
     Nanos late_until = Nanos::min();
+    bool has_new_claim = false;
+    std::uint64_t told = 0;  // Of the numbering's decisions.
     bool awaits_news = false;
-
-    bool is_excused(Nanos now) const;
+    bool lacks_grid = false;
+    bool grid_voids_earlier = false;
   };
 
   Status on_message(const std::string& node, const env::Message& message);
@@ -61,7 +65,6 @@ class Leader {
   void note_absences(Nanos now);
   bool is_laggard(std::uint32_t shard, Nanos now) const;
   bool is_gathered(Nanos cut_time) const;
-  bool gets_its_chance(std::uint32_t shard, Nanos cut_time, Nanos now) const;
   bool is_passed_over(std::uint32_t shard, Nanos cut_time, Nanos now) const;
   bool lacks_a_running_node(Nanos cut_time, Nanos now) const;
   bool has_a_distant_laggard(Nanos now) const;
@@ -69,10 +72,17 @@ class Leader {
   void open(Nanos time, Nanos now);
   Nanos deadline_of(Nanos cut_time) const;
   void time_out_cuts(Nanos now);
-  // Sends what was decided, and any change of the grid, and sets the timer.
+  void number_due_cuts(Nanos now);
+  bool take_outcomes(Nanos now);  // True if members wait to hear of them.
+  void restart_grid(Nanos now);
+  void revise_grid(Nanos now);
+  void announce(const Grid& grid, bool voids_earlier);
+  // Decides what is due, sends any change of the grid, and sets the timer.
   void advance();
   void note_bounds();
-  void broadcast(wire::ToMember& news);
+  // Adds what the member has not heard yet, and sends the message.
+  void tell(Session& session, wire::ToMember& message);
+  void broadcast();
   // True if some members are still to be told.
   bool send_news(std::size_t most_members);
   void send_news_in_slices();
@@ -80,14 +90,24 @@ class Leader {
   env::Env env_;
   const Options& options_;
   Nanos own_bound_;
+  Nanos began_at_;
   Term term_;
   Schedule schedule_;
   std::vector<std::string> names_;  // Of every shard seen in this term.
   std::vector<std::uint32_t> awaited_;
   Tally tally_;
+  Numbering numbering_;
+  Grid grid_;
   Laggards laggards_;
   Nanos next_laggard_at_ = Nanos::max();  // Of the absent shards that are still waited for.
-  std::pair<Nanos, Nanos> gathering_{};   // The cuts between these times wait for all that run.
+  // Around a patient cut no other is numbered, so that the standby has it of every shard first.
+  struct Gathering {
+    Nanos from{};
+    Nanos patient = Nanos::min();
+    Nanos until{};
+    bool has_a_distant_laggard = false;
+  } gathering_;
+  bool has_told_of_idleness_ = false;
   std::map<std::string, Session> sessions_;
   bool roster_changed_ = false;
   bool has_cuts_ = false;                               // Members have been told so.
@@ -96,8 +116,7 @@ class Leader {
   std::unique_ptr<env::Timer> timer_;
   Nanos timer_due_{};
   std::optional<Nanos> warned_since_;  // The start of the last gap in cuts that was logged.
-  Bytes news_;                         // The last broadcast.
-  std::string news_resumes_at_;        // No node before this one awaits it.
+  std::string news_resumes_at_;        // No node before this one awaits news.
   bool is_slice_posted_ = false;
   Lifetime lifetime_;
 };

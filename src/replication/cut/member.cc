@@ -2,14 +2,15 @@
 
 #include <algorithm>
 
+#include "base/rules.h"
+
 namespace tidemark::cut {
 namespace {
 
 constexpr int kExchangesBeforeClaim = 4;
-constexpr Nanos kLongestProbeGap = 300ms;  // Above the idle period, whose checks then suffice.
 constexpr Nanos kShortestProbeGap = 10ms;
 constexpr int kProbeGapInSpreads = 48;  // More probes would queue at the leader, and widen bounds.
-constexpr int kFarProbesPerRoundTrip = 8;  // Two in the room at a window's opening.
+constexpr int kFarProbesPerRoundTrip = 8;  // Two in the room before a cut.
 constexpr Nanos kDelayAfterRefusal = 1s;
 constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
 
@@ -27,7 +28,7 @@ Member::Member(env::Env env, const Options& options)
       timeline_(env, options,
                 {.on_gates_changed = [this] { claim(); },
                  .on_check_due = [this] { probe(); },
-                 .on_verdicts = [this](const auto& verdicts) { send_verdicts(verdicts); },
+                 .on_verdicts = [this] { send_verdicts(); },
                  .on_request = [this] { wake_timer_->set(kWakeDelay); }}),
       leader_(env, kService, {},
               {.on_dial = [this] { greet(); },
@@ -53,6 +54,7 @@ void Member::reset() {
   term_.reset();
   probes_.clear();
   first_exchanges_ = 0;
+  is_repeating_ = false;
   leader_is_idle_ = false;
   probe_timer_->cancel();
   timeline_.abandon();
@@ -80,38 +82,47 @@ void Member::on_message(const env::Message& message) {
     logged_reason_.clear();
     return probe_timer_->set(draw_up_to(env_.loop, probe_spread(options_.site_nodes.size())));
   }
-  if (news->has_echo()) {
-    const wire::Echo& echo = news->echo();
-    const auto [sent, marked] = probes_.front();
-    probes_.pop_front();
-    on_echo({sent, Nanos{echo.time()}, received, Nanos{echo.turnaround()}}, marked,
-            Nanos{echo.check_gap()});
-  }
-  // A gate's event may change the leader.
-  for (const auto& outcome : news->outcomes()) {
-    if (term_) timeline_.decide(Nanos{outcome.time()}, outcome.number());
-  }
-  if (!term_) return;
-  if (news->has_grid()) {
-    Grid grid = from_wire(news->grid());
-    if (is_too_far_to_hold(timeline_.bound(), options_)) grid.patient.reset();
-    timeline_.follow(*term_, grid, news->grid().voids_earlier());
-  }
-  if (!std::exchange(leader_is_idle_, news->idle())) wake_leader_on_write();
+  take_news(*news, received);
 }
 
-void Member::on_echo(const Exchange& exchange, Ticket marked, Nanos check_gap) {
-  timeline_.add_exchange(exchange, marked);
-  if (!term_) return;
+void Member::take_news(const wire::ToMember& news, Nanos received) {
+  std::optional<Exchange> exchange;
+  if (news.has_echo()) {
+    const Probe probe = probes_.front();
+    probes_.pop_front();
+    claims_heard_ = probe.claims;
+    exchange = {probe.sent, Nanos{news.echo().time()}, received, Nanos{news.echo().turnaround()},
+                probe.sent_at_boot};
+  }
+  // Until the leader knows which shards are here, it may give the same numbers to a rival for one.
+  if (claims_heard_ == claims_ || !rule_holds("no-number-before-the-claim-is-heard")) {
+    for (const auto& outcome : news.outcomes()) {
+      timeline_.decide(Nanos{outcome.time()}, outcome.number());
+    }
+  }
+  if (exchange) timeline_.add_exchange(*exchange);
+  if (news.has_grid()) {
+    Grid grid = from_wire(news.grid());
+    if (is_too_far_to_hold(timeline_.bound(), options_)) grid.patient.reset();
+    timeline_.follow(*term_, grid, news.grid().voids_earlier());
+  }
+  timeline_.complete();
+  if (!term_) return;  // A gate's event may change the leader.
+  if (!std::exchange(leader_is_idle_, news.idle())) wake_leader_on_write();
+  if (exchange) plan_next_probe(*exchange, Nanos{news.echo().check_gap()});
+}
+
+void Member::plan_next_probe(const Exchange& last, Nanos check_gap) {
   if (first_exchanges_ < kExchangesBeforeClaim) {
     ++first_exchanges_;
     claim();
   }
   if (first_exchanges_ < kExchangesBeforeClaim) return probe();
   if (timeline_.bound().is_far()) return probe_timer_->is_set() ? void() : probe();
-  if (!timeline_.needs_check()) return probe_timer_->set(probe_gap());
+  is_repeating_ = timeline_.needs_check();
+  if (!is_repeating_) return probe_timer_->set(probe_gap());
   // The time that this exchange spent in queues is added, so a slower leader gets fewer.
-  const Nanos round_trip = exchange.received - exchange.sent;
+  const Nanos round_trip = last.received - last.sent;
   const Nanos queued = std::max(round_trip - timeline_.bound().least_round_trip(), 0ns);
   const Nanos gap = std::min(check_gap + queued, kLongestProbeGap);
   const Nanos delay = gap / 2 + draw_up_to(env_.loop, gap) - round_trip;
@@ -135,11 +146,14 @@ void Member::probe() {
          : probe_timer_->cancel();
   wire::ToLeader message;
   const Nanos width = bound.width(env_.clock.steady()).value_or(0ns);
+  if (width > 0ns && leader_.node() != options_.node) last_width_ = width;
   const bool is_waited_for = is_far && !is_too_far_to_hold(bound, options_);
   message.mutable_probe()->set_bound_width(
       std::clamp(width, 0ns, is_waited_for ? Nanos::max() : kWidestNearBound).count());
-  const Ticket marked = timeline_.begin_exchange();
-  probes_.push_back({env_.clock.steady(), marked});
+  message.mutable_probe()->set_is_repeat(is_repeating_);
+  add_verdicts(*message.mutable_probe()->mutable_verdicts(), message);
+  const Nanos boot = env_.clock.boot();
+  probes_.push_back({env_.clock.steady(), boot, claims_});
   send(message);
 }
 
@@ -148,12 +162,13 @@ void Member::claim() {
   wire::ToLeader message;
   wire::Claim& claim = *message.mutable_claim();
   for (const std::uint32_t shard : timeline_.shards()) claim.add_shards(names_[shard]);
+  claim.set_highest_number(timeline_.highest_number());
+  ++claims_;
   send(message);
 }
 
-void Member::send_verdicts(const Timeline::Verdicts& verdicts) {
-  wire::ToLeader message;
-  wire::Verdicts& sent = *message.mutable_verdicts();
+void Member::add_verdicts(wire::Verdicts& sent, wire::ToLeader& message) {
+  const Timeline::Verdicts verdicts = timeline_.take_verdicts();
   for (const Nanos time : verdicts.vouched) sent.add_vouched(time.count());
   for (const Nanos time : verdicts.declined) sent.add_declined(time.count());
   sent.set_highest_number(timeline_.highest_number());
@@ -163,7 +178,12 @@ void Member::send_verdicts(const Timeline::Verdicts& verdicts) {
   sent.mutable_spending()->set_slowed_by_mirrors(spending.slowed_by_mirrors);
   message.set_wrote(timeline_.take_wrote());
   leader_is_idle_ &= !message.wrote();
-  send(message);
+}
+
+void Member::send_verdicts() {
+  wire::ToLeader message;
+  add_verdicts(*message.mutable_verdicts(), message);
+  if (term_) send(message);
 }
 
 void Member::wake_leader_on_write() {

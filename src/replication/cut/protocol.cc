@@ -18,6 +18,12 @@ bool is_sane_stride(std::int64_t stride) {
 
 bool is_sane_number(std::uint64_t number) { return number < std::uint64_t{1} << 63; }
 
+bool are_sane(const wire::Verdicts& verdicts) {
+  return std::ranges::all_of(verdicts.vouched(), is_sane_time) &&
+         std::ranges::all_of(verdicts.declined(), is_sane_time) &&
+         is_sane_number(verdicts.highest_number());
+}
+
 }  // namespace
 
 Nanos draw_up_to(env::Loop& loop, Nanos most) {
@@ -48,10 +54,9 @@ Grid from_wire(const wire::Grid& grid) {
 Result<wire::ToLeader> parse_to_leader(const Bytes& bytes) {
   wire::ToLeader message;
   if (!message.ParseFromString(bytes)) return fail("a cut message does not parse");
-  if (!std::ranges::all_of(message.verdicts().vouched(), is_sane_time) ||
-      !std::ranges::all_of(message.verdicts().declined(), is_sane_time) ||
+  if (!are_sane(message.verdicts()) || !are_sane(message.probe().verdicts()) ||
       !is_sane_span(message.probe().bound_width()) ||
-      !is_sane_number(message.verdicts().highest_number())) {
+      !is_sane_number(message.claim().highest_number())) {
     return fail("a cut message holds a time or a number out of range");
   }
   return message;

@@ -24,15 +24,15 @@ inline constexpr Nanos kFarRoundTrip = 150ms;
 inline constexpr Nanos kWidestNearBound = 250ms;
 inline constexpr Nanos kWidestBound = 2s;
 
-// A patient cut with a laggard gets a multiple of this, as a backlog keeps no other cuts.
+// A backlog keeps only the cuts whose number is a multiple of this, so a patient cut gets one.
 inline constexpr std::uint64_t kRoundNumber = 32;
 
 // Nodes spread their probes over at least this long, so that they do not queue at the leader.
 constexpr Nanos probe_spread(std::size_t nodes) { return 25us * static_cast<std::int64_t>(nodes); }
 Nanos draw_up_to(env::Loop& loop, Nanos most);
 
-// How long the leader waits for verdicts. It takes longer to hear a large site.
-constexpr Nanos vouch_timeout(std::size_t nodes) { return 200ms + 20 * probe_spread(nodes); }
+// Above the idle period, whose checks then suffice.
+inline constexpr Nanos kLongestProbeGap = 300ms;
 
 // The clock assumption: at most one fault lies between two exchanges that are this far apart.
 inline constexpr Nanos kLongestEvidence = 1500ms;

@@ -60,9 +60,20 @@ void Schedule::note_outcome(Nanos now, bool is_complete) {
   idle_ = now - last_write_ > kIdleAfter;
 }
 
-Nanos Schedule::check_round(std::size_t members) const {
-  return std::clamp(median_bound_ / kChecksPerBound, probe_spread(1), kLongestCheck) *
-         static_cast<std::int64_t>(std::min(members, nodes_));
+Nanos Schedule::time_for_a_check() const {
+  return std::clamp(median_bound_ / kChecksPerBound, probe_spread(1), kLongestCheck);
+}
+
+Nanos Schedule::check_round() const {
+  const auto nodes = static_cast<std::int64_t>(nodes_);
+  return std::min(time_for_a_check() * nodes, std::max(kPeriodPerNode * nodes, period() / 4));
+}
+
+Nanos Schedule::pace_checks(Nanos now, bool is_repeat) {
+  const Nanos most = time_for_a_check() * static_cast<std::int64_t>(nodes_);
+  repeats_done_at_ = std::clamp(repeats_done_at_, now, now + most);
+  if (is_repeat) repeats_done_at_ += time_for_a_check();
+  return repeats_done_at_ - now;
 }
 
 Nanos Schedule::time_for_the_farthest() const {
@@ -102,7 +113,7 @@ void Schedule::fit_stride_to_holds() {
 void Schedule::draw(Nanos now, Nanos stride) {
   grid_ = {.from = now + kLeastNotice + widest_bound_ + probe_spread(nodes_),
            .stride = stride,
-           .check_spread = check_round(nodes_)};
+           .check_spread = check_round()};
 }
 
 const Grid& Schedule::restart(Nanos now, bool has_cuts) {
@@ -117,8 +128,7 @@ std::optional<Grid> Schedule::revise(Nanos now) {
   const Nanos length = far_bound_ > kFarRoundTrip ? 2 * far_bound_ + time_for_the_farthest() : 0ns;
   const bool is_patient = now - std::min(last_complete_, gap_since_) >= patient_after &&
                           now - last_patient_ >= length + kPatientRetry;
-  const bool is_spread_stale =
-      abs(check_round(nodes_) - grid_.check_spread) > grid_.check_spread / 4;
+  const bool is_spread_stale = abs(check_round() - grid_.check_spread) > grid_.check_spread / 4;
   if (period() == grid_.stride && !is_patient && !is_spread_stale) return std::nullopt;
   if (grid_.patient > now) return std::nullopt;
   draw(now, period());

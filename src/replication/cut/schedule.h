@@ -18,7 +18,7 @@ class Schedule {
   void note_gap_closed() { gap_since_ = Nanos::max(); }
   void note_spending(const Spending& spending);
   void note_bounds(std::vector<Nanos> widths);
-  // Call only when is_idle() is about to reach every member, since they must end the idleness.
+  // Every member must be told if is_idle() then changes, since they must end the idleness.
   void note_outcome(Nanos now, bool is_complete);
 
   // Each gives the grid that members must be told of.
@@ -34,9 +34,9 @@ class Schedule {
   // A node that has just come into reach has been part of no cut since then.
   void note_gap_since(Nanos time) { gap_since_ = std::min(gap_since_, time); }
   Nanos last_complete() const { return last_complete_; }
-  // How long the leader takes to answer one check from each of so many members, with no queue.
+  // Takes a probe, and gives the time that its sender should leave before it repeats a check.
   // A check that queues fails, and trying again at once would keep the queue standing.
-  Nanos check_round(std::size_t members) const;
+  Nanos pace_checks(Nanos now, bool is_repeat);
 
  private:
   // Sums over the recent cuts, in which older ones fade.
@@ -48,6 +48,8 @@ class Schedule {
     double slowed_by_mirrors = 0;
   };
 
+  Nanos time_for_a_check() const;  // That the leader allows itself, so that none queues.
+  Nanos check_round() const;
   Nanos shortest_stride() const;
   Nanos idle_stride() const;
   Nanos rounded_up(Nanos stride) const;
@@ -62,6 +64,7 @@ class Schedule {
   Nanos widest_bound_{};
   Nanos far_bound_{};  // The widest, if it is too wide for the usual patience.
   Nanos median_bound_{};
+  Nanos repeats_done_at_ = Nanos::min();  // If each had its time.
   Nanos last_write_;
   Nanos last_complete_;
   Nanos gap_since_ = Nanos::max();

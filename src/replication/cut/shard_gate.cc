@@ -15,7 +15,27 @@ ShardGate::~ShardGate() { timeline_.remove_gate(shard_, *this); }
 
 Ticket ShardGate::sequence() {
   sequenced_ = true;
-  return timeline_.sequence();
+  const Nanos now = timeline_.sequence();
+  for (Mark& mark : marks_) {
+    if ((mark.requests.empty() ? now : mark.requests.back().came) < mark.before) {
+      mark.requests.push_back({now, events_.head()});
+    }
+  }
+  return ticket_of(now);
+}
+
+void ShardGate::place(Nanos cut, Nanos opens) {
+  auto mark = std::ranges::find(marks_, cut, &Mark::cut);
+  if (mark == marks_.end()) return;
+  const std::vector<Request> requests = std::exchange(mark->requests, {});
+  mark->before = Nanos::min();
+  const auto outside = std::ranges::lower_bound(requests, opens, {}, &Request::came);
+  if (outside == requests.begin() || !rule_holds("take-in-what-came-before-the-hull")) return;
+  const bool has_outside = outside != requests.end() && rule_holds("leave-out-what-came-later");
+  const Lsn lsn = has_outside ? outside->head : events_.head();
+  first_moved_ |= mark == marks_.begin();
+  // What came before this cut's moment came before the later ones' too.
+  for (; mark != marks_.end(); ++mark) mark->lsn = std::max(mark->lsn, lsn);
 }
 
 void ShardGate::hold(Ticket ticket, Callback<> reply) {
@@ -28,7 +48,7 @@ std::optional<Lsn> ShardGate::first_undecided() const {
 
 void ShardGate::withdraw_before(Lsn lsn) {
   while (!marks_.empty() && marks_.front().lsn < lsn) {
-    const Ticket cut = marks_.front().cut;
+    const Nanos cut = marks_.front().cut;
     forget(cut);
     timeline_.withdraw(cut);
   }
@@ -39,26 +59,26 @@ void ShardGate::raise_number(std::uint64_t number) {
   timeline_.raise_number(number);
 }
 
-void ShardGate::forget(Ticket cut) {
+void ShardGate::forget(Nanos cut) {
   const auto mark = std::ranges::find(marks_, cut, &Mark::cut);
   if (mark == marks_.end()) return;
   first_moved_ |= mark == marks_.begin();
   marks_.erase(mark);
 }
 
-void ShardGate::complete(Ticket cut, const Cut& numbered, Nanos not_before) {
-  const auto mark = std::ranges::find(marks_, cut, &Mark::cut);
+void ShardGate::complete(const Cut& cut, Nanos not_before) {
+  const auto mark = std::ranges::find(marks_, cut.id.time, &Mark::cut);
   if (mark == marks_.end()) return;
   Lsn lsn = mark->lsn;
   // The cut's time has passed, so whatever is not answerable yet will be answered after it.
   if (events_.answerable && rule_holds("mark-what-can-be-answered")) {
     lsn = std::min(lsn, events_.answerable());
   }
-  forget(cut);
-  if (rule_holds("cuts-only-rise") && (numbered.number <= last_number_ || lsn < last_lsn_)) return;
-  last_number_ = numbered.number;
+  forget(cut.id.time);
+  if (rule_holds("cuts-only-rise") && (cut.number <= last_number_ || lsn < last_lsn_)) return;
+  last_number_ = cut.number;
   last_lsn_ = lsn;
-  if (events_.on_complete) events_.on_complete({numbered, lsn, not_before});
+  if (events_.on_complete) events_.on_complete({cut, lsn, not_before});
 }
 
 void ShardGate::report_decided() {

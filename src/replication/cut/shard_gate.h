@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "cut/gate.h"
 #include "cut/timeline.h"
@@ -23,18 +24,26 @@ class ShardGate final : public Gate {
   void withdraw_before(Lsn lsn) override;
   void raise_number(std::uint64_t number) override;
 
-  // For the timeline, which names a cut by its ticket.
-  void mark(Ticket cut) { marks_.push_back({cut, events_.head()}); }
-  void forget(Ticket cut);
-  void complete(Ticket cut, const Cut& numbered, Nanos not_before);
+  // For the timeline, which names a cut by its time. No request from `before` on will be inside it.
+  void mark(Nanos cut, Nanos before) { marks_.push_back({cut, before, events_.head()}); }
+  // Moves the mark past the requests that came before `opens`.
+  void place(Nanos cut, Nanos opens);
+  void forget(Nanos cut);
+  void complete(const Cut& cut, Nanos not_before);
   void report_decided();
   // True if a request made the journal grow since the last call.
   bool take_wrote();
 
  private:
+  struct Request {
+    Nanos came;
+    Lsn head;
+  };
   struct Mark {
-    Ticket cut;
+    Nanos cut;
+    Nanos before;
     Lsn lsn;
+    std::vector<Request> requests;  // Since the mark, up to the first that is sure to be outside.
   };
 
   Timeline& timeline_;

@@ -3,9 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/rules.h"
-#include "cut/protocol.h"
-
 namespace tidemark::cut {
 
 namespace {
@@ -18,9 +15,9 @@ void Tally::start_at(Nanos time) {
   decided_before_ = time;
 }
 
-void Tally::open(Nanos time, const std::vector<bool>& is_excused) {
-  open_.emplace(time,
-                Count{is_excused, static_cast<std::size_t>(std::ranges::count(is_excused, false))});
+void Tally::open(Nanos time, const std::vector<bool>& is_left_out) {
+  open_.emplace(
+      time, Count{is_left_out, static_cast<std::size_t>(std::ranges::count(is_left_out, false))});
 }
 
 void Tally::vouch(Nanos time, std::span<const std::uint32_t> shards) {
@@ -36,16 +33,7 @@ void Tally::vouch(Nanos time, std::span<const std::uint32_t> shards) {
   while (!open_.empty() && open_.begin()->first < time) fail(open_.begin()->first);
   decided_before_ = time + 1ns;
   failed_.erase(failed_.begin(), failed_.upper_bound(time));
-  if (is_rounded(time)) last_number_ += kRoundNumber - 1 - last_number_ % kRoundNumber;
-  outcomes_.push_back({time, ++last_number_});
-}
-
-void Tally::excuse(std::span<const std::uint32_t> shards) {
-  for (auto next = open_.begin(); next != open_.end();) {
-    const Nanos time = next->first;
-    vouch(time, shards);
-    next = open_.upper_bound(time);
-  }
+  outcomes_.push_back({time, true});
 }
 
 void Tally::fail(Nanos time) {
@@ -54,22 +42,13 @@ void Tally::fail(Nanos time) {
   if (failed_.size() > kMostFailuresKept) {
     decided_before_ = std::max(decided_before_, failed_.extract(failed_.begin()).value() + 1ns);
   }
-  outcomes_.push_back({time, 0});
-  if (!rule_holds("number-complete-cuts")) ++last_number_;
-}
-
-void Tally::raise_number(std::uint64_t number) {
-  if (rule_holds("number-above-seen")) last_number_ = std::max(last_number_, number);
+  outcomes_.push_back({time, false});
 }
 
 std::vector<Outcome> Tally::take_outcomes() { return std::exchange(outcomes_, {}); }
 
 std::optional<Nanos> Tally::oldest_open() const {
   return open_.empty() ? std::nullopt : std::optional(open_.begin()->first);
-}
-
-std::optional<std::size_t> Tally::awaited() const {
-  return open_.empty() ? std::nullopt : std::optional(open_.rbegin()->second.missing);
 }
 
 std::vector<std::uint32_t> Tally::missing(Nanos open_time) const {

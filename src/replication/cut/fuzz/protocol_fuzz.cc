@@ -19,8 +19,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     if (!grid.has_cuts()) return 0;
     const Nanos time = grid.first_after(Nanos{message->echo().time()});
     CHECK(time >= grid.from && time > Nanos{message->echo().time()});
-    const auto window = bound.window(time, 1h + 1ms, 2ms, grid.patient.has_value());
-    CHECK(window->passed <= window->closes);
+    const auto forecast = bound.forecast(time, 1h + 1ms, 2ms, grid.patient.has_value());
+    CHECK(forecast->earliest <= forecast->before);
   }
   return 0;
 }

@@ -5,13 +5,14 @@
 namespace tidemark::cut {
 namespace {
 
-TEST(ClockBound, TheWaitAtTheLeaderDoesNotWidenTheWindow) {
+TEST(ClockBound, TheWaitAtTheLeaderDoesNotWidenTheForecast) {
   ClockBound bound;  // Both clocks read the same, and each way takes 100 us.
   bound.add({.sent = 1s, .leader = 1s + 5100us, .received = 1s + 5200us, .turnaround = 5ms});
-  const Window window = bound.window(1020ms, 1006ms, 2ms, /*patient=*/false).value_or(Window{});
-  EXPECT_LT(window.opens, 1020ms - 100us);
-  EXPECT_GT(window.passed, 1020ms + 100us);
-  EXPECT_LT(window.width(), 300us);
+  const Forecast forecast =
+      bound.forecast(1020ms, 1006ms, 2ms, /*patient=*/false).value_or(Forecast{});
+  EXPECT_LT(forecast.before, 1020ms - 100us);
+  EXPECT_GT(forecast.passed, 1020ms + 100us);
+  EXPECT_LT(forecast.closes - forecast.opens, 300us);
 }
 
 }  // namespace

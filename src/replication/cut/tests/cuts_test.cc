@@ -123,11 +123,32 @@ TEST(Cuts, APausedNodeIsNamedAndCostsTheOthersNothing) {
   site.world.run_for(300ms);
   const std::size_t decided = site.history.numbers("s1").size();
   EXPECT_GE(decided, site.nodes[1].cuts->stats().marked - 1);
-  site.world.run_for(2s);
+  site.world.run_for(3s);
+  EXPECT_GE(site.history.numbers("s1").size(), decided + 118);
+  EXPECT_THAT(site.nodes[0].cuts->stats().blocking_shards, ElementsAre("s2"));
+
+  site.nodes[2].machine.resume();
+  EXPECT_GE(site.whole_cuts_during(500ms), 15);
+  EXPECT_THAT(site.nodes[0].cuts->stats().blocking_shards, IsEmpty());
+  site.expect_right();
+}
+
+TEST(Cuts, APausedNodeStopsTheCutsOfASiteThatAwaitsEveryVouch) {
+  Site site(4);
+  site.await_every_vouch();
+  site.start_load({});
+  site.world.run_for(300ms);
+  site.nodes[2].machine.pause();
+  site.world.run_for(25ms);
+  const std::size_t decided = site.history.numbers("s1").size();
+  site.world.run_for(1100ms);
+  EXPECT_THAT(site.nodes[0].cuts->stats().blocking_shards, ElementsAre("s2"));
+  site.world.run_for(1200ms);
   EXPECT_EQ(site.nodes[1].gate->first_undecided(), std::nullopt);
   const auto marked = site.nodes[1].cuts->stats().marked;
   site.world.run_for(1s);
   EXPECT_EQ(site.nodes[1].cuts->stats().marked, marked);
+  EXPECT_EQ(site.history.numbers("s1").size(), decided);
   EXPECT_THAT(site.nodes[0].cuts->stats().blocking_shards, ElementsAre("s2"));
 
   site.nodes[2].machine.resume();
@@ -188,8 +209,11 @@ TEST(Cuts, ADestroyedGateCallsItsHeldReplies) {
   Site site(3);
   site.run_until_marked(site.nodes[1]);
   auto& gate = site.nodes[1].gate;
-  const Ticket ticket = gate->sequence();
-  ASSERT_FALSE(gate->may_reply(ticket));
+  Ticket ticket{};
+  for (int step = 0; gate->may_reply(ticket = gate->sequence()); ++step) {
+    ASSERT_LT(step, 200);
+    site.world.run_for(10us);
+  }
   bool replied = false;
   gate->hold(ticket, [&] { replied = true; });
   gate.reset();

@@ -12,10 +12,6 @@ class FarNode : public testing::TestWithParam<int> {};
 TEST_P(FarNode, IsPartOfACutAgainAndAgain) {
   const Nanos round_trip = GetParam() * 1ms;
   Site site(3);
-  for (Site::Node& node : site.nodes) {
-    node.options.passes_laggards = true;
-    node.cuts->retune(node.options);
-  }
   site.start_load({.mean_gap = 2ms});
   site.world.run_for(1s);
   site.nodes[2].machine.timing().network = round_trip;
@@ -28,29 +24,28 @@ TEST_P(FarNode, IsPartOfACutAgainAndAgain) {
 INSTANTIATE_TEST_SUITE_P(Milliseconds, FarNode, testing::Values(140, 160, 300, 600, 1200, 1900));
 
 OpenCut marked_far_cut() {
-  return {.id = {Term{1}, 10s},
-          .window = {1s, 2s, 2s, Nanos::max(), true},
-          .state = OpenCut::State::kMarked,
-          .marked_at = 1s};
+  OpenCut cut({Term{1}, 10s}, {1s, 1s, 1s, 2s, 2s, 0s, Nanos::max(), true});
+  cut.mark(999ms, 1s, 1s);
+  return cut;
 }
 
 // By its own clock, each of these exchanges would put the mark before the cut's time.
 TEST(FarCut, NeedsAnAnswerFromBeforeItsTimeAndOneFromAfter) {
-  const Exchange before{1100ms, 10s - 1ms, 1700ms};
-  const Exchange after{1200ms, 10s + 1ms, 1800ms};
+  const Exchange before{1100ms, 10s - 1ms, 3700ms};
+  const Exchange after{1200ms, 10s + 1ms, 3800ms};
   OpenCut cut = marked_far_cut();
-  EXPECT_FALSE(cut.check(before));
-  EXPECT_TRUE(cut.guards_replies());
-  EXPECT_TRUE(cut.check(after));
+  EXPECT_FALSE(cut.place(before));
+  EXPECT_TRUE(cut.guards(1s));
+  EXPECT_TRUE(cut.place(after));
 
   cut = marked_far_cut();
-  EXPECT_FALSE(cut.check(after));
+  EXPECT_FALSE(cut.place(after));
   EXPECT_TRUE(cut.spoiled);
 
   cut = marked_far_cut();
-  EXPECT_FALSE(cut.check(before));
-  cut.note_outside_reply(3s);
-  EXPECT_FALSE(cut.check(after));
+  EXPECT_FALSE(cut.place(before));
+  cut.note_reply(1s, 3750ms);
+  EXPECT_FALSE(cut.place(after));
 }
 
 }  // namespace

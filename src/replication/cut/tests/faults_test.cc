@@ -48,6 +48,7 @@ class Faults : public testing::TestWithParam<std::uint64_t> {};
 TEST_P(Faults, CutsStayRightAndKeepCompleting) {
   const std::uint64_t seed = GetParam();
   Site site(2 + seed % 7, seed);
+  if (seed % 3 == 0) site.await_every_vouch();
   fake::Random& random = site.world.random();
   site.world.network().inside_sites().delay = {20us, random.between(30us, 700us)};
   site.start_load({.mean_gap = 150us});
@@ -68,6 +69,7 @@ class FaultsOnSlowMachines : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(FaultsOnSlowMachines, CutsStayRightAndFindOneLeader) {
   Site site(4 + GetParam() % 5, GetParam());
+  if (GetParam() % 3 == 0) site.await_every_vouch();
   fake::Random& random = site.world.random();
   site.slow_down(/*leader_slowness=*/3);
   site.start_load({.mean_gap = 300us});
@@ -84,6 +86,32 @@ TEST_P(FaultsOnSlowMachines, CutsStayRightAndFindOneLeader) {
   }
   site.expect_right();
 }
+
+class ClockFaults : public testing::TestWithParam<std::uint64_t> {};
+
+// Faults of about a round trip, as close together as cuts allow, are the hardest to tell.
+TEST_P(ClockFaults, BreakNoOrderAndUnderstateNoLag) {
+  Site site(4, GetParam());
+  fake::Random& random = site.world.random();
+  const Nanos most = random.between(100us, 2ms);
+  site.world.network().inside_sites().delay = {20us, most};
+  site.start_load({.mean_gap = 150us, .reads = 0.1, .disk = {0us, random.between(10us, 2 * most)}});
+  for (int fault = 0; fault < 6; ++fault) {
+    site.world.run_for(1600ms + random.between(0ms, 25ms));
+    // Half of them fall between a mark and the exchange that places its cut.
+    if (random.chance(0.5)) {
+      site.run_until_marked(random.pick(site.nodes));
+      site.world.run_for(random.between(0us, 4 * most));
+    }
+    fake::Clock& clock = random.pick(site.nodes).machine.clock();
+    const Nanos size = random.between(50us, 4 * most);
+    random.chance(0.5) ? clock.stall(size) : clock.jump(size);
+  }
+  EXPECT_GE(site.whole_cuts_during(1s), 10);
+  site.expect_right();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ClockFaults, testing::Range<std::uint64_t>(1, 41));
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FaultsOnSlowMachines, testing::Range<std::uint64_t>(1, 41));
 

@@ -22,7 +22,6 @@ TEST_P(StarvedNode, KeepsTheNewestCutOfAllShardsUnderASecondOld) {
   site.expect_right();
 }
 
-// late-node-holds-up-nobody
 TEST_P(StarvedNode, LeavesNoCutOfAnotherShardUndecided) {
   Site site(5, GetParam());
   site.start_load({.mean_gap = 300us});
@@ -78,11 +77,11 @@ TEST(LateVouch, ARestartedProcessVouchesForNoCutFromBeforeItsStart) {
 TEST(LateVouch, NeedsExchangesOnBothSidesWithinTheClockAssumption) {
   ClockBound bound;  // Both clocks read the same.
   bound.add({1s, 1s + 100us, 1s + 200us});
-  const OpenCut marked{.id = {Term{1}, 1100ms},
-                       .window = bound.window(1100ms, 1010ms, 2ms, false).value_or(Window{}),
-                       .last_inside = 1010ms};
+  OpenCut marked({Term{1}, 1100ms},
+                 bound.forecast(1100ms, 1010ms, 2ms, false).value_or(Forecast{}));
+  marked.mark(1010ms, 1099ms, 1099ms);
   const auto vouches_at = [&](Nanos time) {
-    return OpenCut(marked).check({time, time + 100us, time + 200us});
+    return OpenCut(marked).place({time, time + 100us, time + 200us}).has_value();
   };
   EXPECT_TRUE(vouches_at(1s + kLongestEvidence - 1ms));
   EXPECT_FALSE(vouches_at(1s + kLongestEvidence + 1ms));
@@ -90,6 +89,7 @@ TEST(LateVouch, NeedsExchangesOnBothSidesWithinTheClockAssumption) {
 
 TEST(LateVouch, NoCutIsNumberedForLongWithoutANodeThatVouchesForNone) {
   Site site(3);
+  site.await_every_vouch();
   site.start_load({});
   site.world.run_for(500ms);
   site.nodes[2].machine.starve(100us, 400ms);  // Too short for an exchange.

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "cut/protocol.h"
 #include "cut/shard_gate.h"
 #include "cut/tests/site.h"
 
@@ -13,17 +14,17 @@ namespace {
 TEST(CutRules, ARequestPastTheMarkIsHeldThoughLatestMovesBack) {
   Site site(0);
   const env::Env env = site.world.add_machine("alone", "east").env();
-  Timeline timeline(env, Options{}, {[] {}, [] {}, [](const auto&) {}, [] {}});
+  Timeline timeline(env, Options{}, {[] {}, [] {}, [] {}, [] {}});
   ShardGate gate(timeline, 0, {.head = [] { return Lsn{}; }});
   const Nanos start = env.clock.steady();
-  timeline.add_exchange({start - 1ms, 1s, start}, {});
+  timeline.add_exchange({start - 1ms, 1s, start});
   timeline.follow(Term{1}, {.from = 1s + 1ns, .stride = 10ms}, true);
   site.world.run_for(9200us);
   gate.sequence();
   ASSERT_NE(gate.first_undecided(), std::nullopt);
 
   const Nanos now = env.clock.steady();
-  for (int i = 0; i < 8; ++i) timeline.add_exchange({now - 10us, now - start + 1s, now}, {});
+  for (int i = 0; i < 8; ++i) timeline.add_exchange({now - 10us, now - start + 1s, now});
   EXPECT_FALSE(gate.may_reply(gate.sequence()));
 }
 
@@ -55,22 +56,10 @@ TEST(CutRules, AStallHiddenByASlowExchangeCostsTheCut) {
   site.expect_right();
 }
 
-// early-reply-spoils
-TEST(CutRules, AReplyBeforeTheWindowHadPassedCostsTheCutWhateverAStalledClockSaysLater) {
-  ClockBound bound;  // Both clocks read the same.
-  bound.add({1s, 1s + 100us, 1s + 200us});
-  OpenCut cut{.id = {Term{1}, 1025ms},
-              .window = bound.window(1025ms, 1001ms, 2ms, false).value_or(Window{}),
-              .last_inside = 1010ms};
-  cut.note_outside_reply(1025ms - 50us);
-  const Nanos stall = 1ms;
-  const bool is_confirmed = cut.check({1030ms - stall, 1030ms + 100us, 1030ms + 200us - stall});
-  EXPECT_FALSE(is_confirmed && !cut.spoiled);
-}
-
 // number-complete-cuts
 TEST(CutRules, NumbersCountCompleteCutsSoShardsThinAlike) {
   Site site(4);
+  site.await_every_vouch();
   site.start_load({});
   for (int miss = 0; miss < 10; ++miss) {
     site.run_until_marked(site.nodes[1]);
@@ -80,6 +69,38 @@ TEST(CutRules, NumbersCountCompleteCutsSoShardsThinAlike) {
   std::vector<std::uint64_t> consecutive(30);
   std::iota(consecutive.begin(), consecutive.end(), 1);
   for (const auto& node : site.nodes) EXPECT_EQ(site.history.numbers(node.shard), consecutive);
+}
+
+// replace-a-broken-round-cut
+TEST(CutRules, ABacklogGetsACutOfEveryShardThoughOneMissesTheRoundOnes) {
+  Site site(3);
+  site.start_load({});
+  site.world.run_until([&] { return site.nodes[1].cuts->stats().highest_number == 31; });
+  site.run_until_marked(site.nodes[1]);
+  site.nodes[1].machine.timing().network = 5ms;  // The leader hears of it too late.
+  site.nodes[1].gate->withdraw_before(Lsn{UINT64_MAX});
+  site.world.run_for(10ms);
+  site.nodes[1].machine.timing().network = {};
+  site.world.run_for(100ms);
+  EXPECT_THAT(site.history.numbers("s0"), testing::IsSupersetOf({kRoundNumber, 2 * kRoundNumber}));
+  EXPECT_THAT(site.history.numbers("s1"), testing::Not(testing::Contains(kRoundNumber)));
+  EXPECT_THAT(site.history.numbers("s1"), testing::Contains(2 * kRoundNumber));
+}
+
+// no-number-before-the-claim-is-heard
+TEST(CutRules, TwoClaimantsOfAShardNeverHaveTheSameCut) {
+  Site site(3);
+  site.world.run_for(500ms);
+  site.nodes[2].machine.timing().network = 70ms;
+  site.run_until_marked(site.nodes[2]);
+  site.world.run_for(5ms);  // Its probe is under way, and its claim will follow.
+  site.nodes[2].machine.timing().network = {};
+  std::vector<std::uint64_t> numbers;
+  const auto rival = site.nodes[2].cuts->join(
+      "s1", {.head = [] { return Lsn{}; },
+             .on_complete = [&](const CompleteCut& cut) { numbers.push_back(cut.cut.number); }});
+  site.world.run_for(500ms);
+  EXPECT_THAT(numbers, testing::IsEmpty());
 }
 
 // random-term

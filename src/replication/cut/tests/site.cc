@@ -13,7 +13,7 @@ Site::Site(std::size_t size, std::uint64_t seed) : world(seed) {
 #ifdef TIDEMARK_RULE_SWITCHES
   if (const char* rule = std::getenv("TIDEMARK_REMOVE_RULE")) removed_rule = rule;
 #endif
-  Options options{.epoch = 1, .site_nodes = {"spare"}};
+  Options options{.epoch = 1, .site_nodes = {"spare"}, .passes_laggards = true};
   for (std::size_t i = 0; i < size; ++i) {
     options.site_nodes.push_back(fmt::format("n{}", i));
     options.shards.push_back(fmt::format("s{}", i));
@@ -40,6 +40,13 @@ Site::Node& Site::add_node(const std::string& name, const std::string& shard, Op
   node.cuts = Cuts::start(node.machine.env(), node.options);
   join(node);
   return node;
+}
+
+void Site::await_every_vouch() {
+  for (Node& node : nodes) {
+    node.options.passes_laggards = false;
+    node.cuts->retune(node.options);
+  }
 }
 
 void Site::restart(Node& node) {
@@ -134,7 +141,7 @@ void Site::reply(Node& node, Ticket ticket, std::size_t shown_write) {
 
 void Site::run_until_marked(Node& node) {
   const auto marked = node.cuts->stats().marked;
-  // Only a request marks a cut the moment that its window opens.
+  // Only a request marks a cut as soon as that is due.
   for (const Nanos end = world.now() + 5s; node.cuts->stats().marked == marked;) {
     ASSERT_LT(world.now(), end);
     world.run_for(10us);

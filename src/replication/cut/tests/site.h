@@ -37,6 +37,7 @@ class Site {
   ~Site();
 
   Node& add_node(const std::string& name, const std::string& shard, Options options);
+  void await_every_vouch();  // As a site that feeds second copies does.
   void restart(Node& node);
   void restart_behind_tunnel(Node& node, Tunnel::Costs costs);
   // Puts each node behind a tunnel, on a machine that is up to twice as slow as the best.

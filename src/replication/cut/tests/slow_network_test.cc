@@ -59,6 +59,7 @@ TEST(SlowNetwork, CutsThatFailDoNotBringHoldsIntoTheP99) {
   const auto fail_every_cut = [&](Nanos duration) {
     for (; duration > 0ns; duration -= 1ms) {
       site.world.run_for(1ms);
+      site.nodes[1].gate->sequence();  // It marks what is due.
       site.nodes[1].gate->withdraw_before(Lsn{UINT64_MAX});
     }
   };
