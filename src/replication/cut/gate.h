@@ -12,7 +12,7 @@ namespace tidemark::cut {
 
 struct CompleteCut {
   Cut cut;
-  Lsn lsn{};  // The lesser of head() where the cut was placed, and answerable() once it had passed.
+  Lsn lsn{};  // The lesser of head() when the cut was marked, and answerable() once it had passed.
   // On this node's boot clock: every write in the group answered before it is inside the cut.
   Nanos not_before{};
 };
@@ -27,7 +27,7 @@ struct GateEvents {
   Callback<> on_decided;              // first_undecided() moved.
 };
 
-// Says when a request came, by the node's clock.
+// Says which cuts a request fell outside of.
 enum class Ticket : std::uint64_t {};
 
 class Gate {
@@ -38,7 +38,7 @@ class Gate {
   // Call after a write has arrived and right before appending it, or when a read has its data.
   // Marks every cut that the request may be past.
   virtual Ticket sequence() = 0;
-  // Call it for every reply that has a ticket. If that may not go now, pass it to hold().
+  // True if a reply with this ticket may go now. If not, pass it to hold().
   virtual bool may_reply(Ticket ticket) = 0;
   virtual void hold(Ticket ticket, Callback<> reply) = 0;
 
