@@ -91,24 +91,6 @@ TEST(KnownBug, ASwitchoverChoosesNoCopyThatAReloadGivesUp) {
   }
 }
 
-TEST(KnownBug, ASiteThatIsSlowAllOverKeepsALeader) {
-  Cluster cluster(1, Shape{.mirrors = config::Mirrors::kOff});
-  ASSERT_OK(cluster.start(kLight));
-  cluster.run_for(2s);
-  cluster.network().inside_sites().delay = {38ms, 42ms};
-  cluster.world().etcd("east").faults().latency = {38ms, 42ms};
-  // A reply falls into every window of a cut.
-  for (Nanos passed{}; passed < 40s; passed += 8ms) {
-    for (const auto& [name, part] : cluster.hosts().parts()) {
-      Client& client = cluster.traffic().client("east", name);
-      if (client.is_ready()) client.write({0, 0, 512}, false);
-    }
-    cluster.run_for(8ms);
-  }
-  SCOPED_TRACE("the promise");
-  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
-}
-
 TEST(KnownBug, TheRestoreOfADetachedShardAwaitsNoCut) {
   Cluster cluster(1);
   ASSERT_OK(cluster.start(kLight));

@@ -18,11 +18,6 @@ def test_a_switchover_chooses_no_copy_that_a_reload_gives_up() -> None:
     check_scenario("ASwitchoverChoosesNoCopyThatAReloadGivesUp")
 
 
-@shows("N136: a site that is slow all over keeps no leader, so its recovery point stands still.")
-def test_a_site_that_is_slow_all_over_keeps_a_leader() -> None:
-    check_scenario("ASiteThatIsSlowAllOverKeepsALeader")
-
-
 @shows("K45: the restore of a detached shard waits 30 s for a cut that cannot come.")
 def test_the_restore_of_a_detached_shard_awaits_no_cut() -> None:
     check_scenario("TheRestoreOfADetachedShardAwaitsNoCut")

@@ -128,6 +128,15 @@ TEST_F(BadPaths, ReadsOfAnsweredDataCostNoCutInASiteThatIsSlowAllOver) {
   EXPECT_LT(cluster->fresh_status("west").lag.value_or(1h), 30s);
 }
 
+// a-slow-site-keeps-its-leader
+TEST_F(BadPaths, ASiteThatIsSlowAllOverKeepsALeader) {
+  start({.mirrors = config::Mirrors::kOff});
+  cluster->network().inside_sites().delay = {38ms, 42ms};
+  cluster->world().etcd("east").faults().latency = {38ms, 42ms};
+  for (const std::string& node : cluster->config().nodes_of("east")) keep_busy(node);
+  expect_the_whole_image_to_go_on(30s);
+}
+
 TEST_F(BadPaths, CutsTakeTheShortWayAgainOnceItIsBack) {
   start(kTwoShards);
   cut_off_from_its_peers(follower);

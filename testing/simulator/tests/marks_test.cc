@@ -16,7 +16,9 @@ class Marks : public testing::Test {
     ASSERT_OK(cluster.catch_up());
     cluster.machine("west-0").timing().background_job = {20s, 20s};
     for (const Place& place : {Place{0, 0, 4 * kKiB}, kBlock}) {
-      cluster.traffic().client("east", "s0").write(place, true);
+      Bytes noise(place.length, '\0');  // To unpack a batch would take such a job too.
+      for (char& byte : noise) byte = static_cast<char>(cluster.world().random().next());
+      cluster.traffic().client("east", "s0").write_bytes(place, noise, true);
       cluster.run_for(1s);
     }
     cluster.hosts().wounds().note_rot("east-0", "s0.data", kBlock.offset);
