@@ -47,8 +47,9 @@ Leader::Leader(env::Env env, const Options& options, Nanos own_bound, Nanos sile
       schedule_(options, env.clock.steady()),
       timer_(env.loop.timer([this] { advance(); })) {
   // The site has waited for that leader's shards already, and need not do so twice.
-  if (silence >= Laggards::kPatience) {
-    const Nanos since = env.clock.steady() + kTimeToCall - Laggards::kPatience;
+  if (silence >= kRivalSilence) {
+    const Nanos patience = std::max(kTimeToCall, Laggards::kPatience - kTimeToCall - silence);
+    const Nanos since = env.clock.steady() + patience - Laggards::kPatience;
     for (const std::string& shard : options.shards) laggards_.note_missing(index_of(shard), since);
   }
   on_shards_changed();
