@@ -1,5 +1,7 @@
 # Which exchanges bound the leader's clock
 
+The windows that this describes have given way to [cuts that are placed afterwards](placing-cuts.md).
+
 ## The problem
 
 A node vouches only if a later exchange confirms the bound that it used. The narrowest bound, from

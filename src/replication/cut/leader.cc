@@ -124,6 +124,7 @@ Status Leader::on_message(const std::string& node, const env::Message& message) 
 
 void Leader::on_probe(Session& session, const wire::Probe& probe, std::optional<Nanos> arrived) {
   session.bound_width = Nanos{probe.bound_width()};
+  session.lateness = Nanos{probe.lateness()};
   on_verdicts(session, probe.verdicts());
   const Nanos now = env_.clock.steady();
   number_due_cuts(now);
@@ -321,12 +322,12 @@ bool Leader::take_outcomes(Nanos now) {
     schedule_.note_outcome(now, is_whole && !lacks_a_running_node(time, now));
   }
   if (outcomes.empty()) return false;
-  note_bounds();
+  survey_members(now);
   return !options_.passes_laggards;
 }
 
 void Leader::restart_grid(Nanos now) {
-  note_bounds();
+  survey_members(now);
   note_absences(now);
   for (auto& [node, session] : sessions_) {
     if (std::exchange(session.has_new_claim, false)) session.told = numbering_.decided();
@@ -382,12 +383,16 @@ void Leader::advance() {
   }
 }
 
-void Leader::note_bounds() {
+void Leader::survey_members(Nanos now) {
   std::vector<Nanos> widths;
+  std::vector<Nanos> lateness;
   for (const auto& [node, session] : sessions_) {
-    if (!session.shards.empty()) widths.push_back(session.bound_width);
+    if (session.shards.empty()) continue;
+    widths.push_back(session.bound_width);
+    lateness.push_back(session.lateness);
   }
   schedule_.note_bounds(std::move(widths));
+  schedule_.note_lateness(std::move(lateness), now);
 }
 
 void Leader::tell(Session& session, wire::ToMember& message) {

@@ -41,6 +41,7 @@ class Leader {
     bool welcomed = false;
     std::vector<std::uint32_t> shards;
     Nanos bound_width{};
+    Nanos lateness{};
     Nanos last_heard{};
     Nanos last_vouch = Nanos::min();
     Nanos late_until = Nanos::min();
@@ -79,7 +80,7 @@ class Leader {
   void announce(const Grid& grid, bool voids_earlier);
   // Decides what is due, sends any change of the grid, and sets the timer.
   void advance();
-  void note_bounds();
+  void survey_members(Nanos now);
   // Adds what the member has not heard yet, and sends the message.
   void tell(Session& session, wire::ToMember& message);
   void broadcast();

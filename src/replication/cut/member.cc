@@ -151,6 +151,7 @@ void Member::probe() {
   message.mutable_probe()->set_bound_width(
       std::clamp(width, 0ns, is_waited_for ? Nanos::max() : kWidestNearBound).count());
   message.mutable_probe()->set_is_repeat(is_repeating_);
+  message.mutable_probe()->set_lateness(timeline_.lateness().count());
   add_verdicts(*message.mutable_probe()->mutable_verdicts(), message);
   const Nanos boot = env_.clock.boot();
   probes_.push_back({env_.clock.steady(), boot, claims_});

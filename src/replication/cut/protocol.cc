@@ -55,7 +55,7 @@ Result<wire::ToLeader> parse_to_leader(const Bytes& bytes) {
   wire::ToLeader message;
   if (!message.ParseFromString(bytes)) return fail("a cut message does not parse");
   if (!are_sane(message.verdicts()) || !are_sane(message.probe().verdicts()) ||
-      !is_sane_span(message.probe().bound_width()) ||
+      !is_sane_span(message.probe().bound_width()) || !is_sane_span(message.probe().lateness()) ||
       !is_sane_number(message.claim().highest_number())) {
     return fail("a cut message holds a time or a number out of range");
   }

@@ -90,7 +90,7 @@ Nanos Schedule::idle_stride() const { return std::max(configured_period_, kLonge
 
 Nanos Schedule::shortest_stride() const {
   const Nanos for_leader = rounded_up(kPeriodPerNode * static_cast<std::int64_t>(nodes_));
-  return std::clamp(for_leader, configured_period_, idle_stride());
+  return std::clamp(for_leader, crowding_.stretched(configured_period_), idle_stride());
 }
 
 void Schedule::fit_stride_to_holds() {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "cut/crowding.h"
 #include "cut/cuts.h"
 #include "cut/grid.h"
 
@@ -18,6 +19,7 @@ class Schedule {
   void note_gap_closed() { gap_since_ = Nanos::max(); }
   void note_spending(const Spending& spending);
   void note_bounds(std::vector<Nanos> widths);
+  void note_lateness(std::vector<Nanos> each, Nanos now) { crowding_.note(std::move(each), now); }
   // Every member must be told if is_idle() then changes, since they must end the idleness.
   void note_outcome(Nanos now, bool is_complete);
 
@@ -60,6 +62,7 @@ class Schedule {
   std::size_t nodes_;
   Grid grid_;
   Recent recent_;
+  Crowding crowding_;
   Nanos stride_for_holds_{};
   Nanos widest_bound_{};
   Nanos far_bound_{};  // The widest, if it is too wide for the usual patience.

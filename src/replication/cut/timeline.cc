@@ -283,7 +283,11 @@ void Timeline::abandon() {
 }
 
 void Timeline::advance() {
-  if (timer_set_at_ < timer_due_) holds_.note_lateness(env_.clock.steady() - timer_due_);
+  if (timer_set_at_ < timer_due_) {
+    const Nanos lateness = env_.clock.steady() - timer_due_;
+    holds_.note_lateness(lateness);
+    lateness_.note(lateness);
+  }
   const Nanos now = mark_due();
   bool check_due = false;
   for (OpenCut& cut : cuts_) {

@@ -11,6 +11,7 @@
 #include <memory>
 #include <vector>
 
+#include "cut/crowding.h"
 #include "cut/grid.h"
 #include "cut/holds.h"
 #include "cut/open_cut.h"
@@ -58,6 +59,7 @@ class Timeline {
   bool take_wrote();
   Budget& budget() { return budget_; }
   bool needs_check() const;
+  Nanos lateness() const { return lateness_.median(); }
   const ClockBound& bound() const { return bound_; }
   std::uint64_t highest_number() const { return highest_number_; }
   std::vector<std::uint32_t> shards() const;
@@ -98,6 +100,7 @@ class Timeline {
   std::unique_ptr<env::Timer> timer_;
   Nanos timer_due_{};
   Nanos timer_set_at_{};
+  Lateness lateness_;
   bool gates_have_news_ = false;  // The timer must call report_decided().
   Nanos last_request_{};
   bool watching_requests_ = false;

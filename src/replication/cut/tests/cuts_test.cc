@@ -50,6 +50,48 @@ TEST(Cuts, ReadsLeaveASiteIdleAndAWriteWakesIt) {
   EXPECT_EQ(site.nodes[0].cuts->stats().period, 25ms);
 }
 
+TEST(Cuts, ThePeriodGrowsWhileMostHostsAreShortOfProcessorTime) {
+  Site site(5);
+  site.start_load({.disk = {200us, 400us}});
+  const auto period_with = [&](std::size_t crowded, fake::Delay lateness) {
+    for (std::size_t index = 0; index < site.nodes.size(); ++index) {
+      site.nodes[index].machine.timing().timer_lateness =
+          index < crowded ? lateness : fake::Delay{0us, 200us};
+    }
+    site.world.run_for(2s);
+    return site.nodes[0].cuts->stats().period;
+  };
+  EXPECT_EQ(period_with(2, {4ms, 6ms}), 25ms);
+  EXPECT_EQ(period_with(3, {1500us, 2ms}), 50ms);
+  EXPECT_EQ(period_with(5, {4ms, 6ms}), 100ms);
+  EXPECT_EQ(period_with(0, {}), 25ms);
+  site.expect_right();
+}
+
+TEST(Cuts, JitterCostsNoCutAndNoLongerPeriodWhileWritesWaitForTheSameNetwork) {
+  Site site(60);
+  site.world.network().inside_sites().delay = {500us, 3ms};
+  site.start_load({.mean_gap = 13us, .reads = 0, .disk = {1500us, 6ms}});
+  site.world.run_for(1s);
+  EXPECT_GE(site.whole_cuts_during(2s), 79);
+  EXPECT_EQ(site.nodes[0].cuts->stats().period, 25ms);
+  EXPECT_LE(site.longest_hold, 2ms);
+  site.expect_right();
+}
+
+TEST(Cuts, ASuccessorOfASilentLeaderCutsWithinTwoSeconds) {
+  Site site(4);
+  site.start_load({});
+  site.world.run_for(1s);
+  site.nodes[0].machine.pause();
+  site.world.run_for(1s);
+  for (int index = 1; index < 4; ++index) site.nodes[index].cuts->set_leader("n1");
+  const std::size_t before = site.history.numbers("s2").size();
+  site.world.run_for(800ms);
+  EXPECT_GT(site.history.numbers("s2").size(), before);
+  site.expect_right();
+}
+
 TEST(Cuts, WideBoundsLengthenThePeriod) {
   Site site(8);
   site.world.network().inside_sites().delay = {700us, 900us};
