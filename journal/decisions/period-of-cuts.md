@@ -3,7 +3,7 @@
 ## The problem
 
 Each cut costs every shard a batch, a sync at the standby and a share of a commit. A trial at the peak, on 32 cores, took 163 to 167 µs a write with a cut
-every 25 ms, and 155 to 158 with one every 100. But the longer period took one host's lag from 66 to 141 ms at p99. And jitter alone had lengthened the period to 55 ms, though no write was the slower for it.
+every 25 ms, and 155 to 158 with one every 100. But the longer period took one host's lag from 66 to 141 ms at p99.
 
 ## Chosen
 

@@ -55,7 +55,7 @@ Messages for cuts fell from 12,400 a second to 5,000. About 8% of writes are hel
 ## What failed
 
 - **Letting every request near the cut last a round trip,** as the trial did. That is the best use of a hold, but it holds twice as many replies for the whole time. On hosts whose writes take 60 µs, P4's budget
-  then lengthened the period, and seven tests lacked cuts. The trial had dropped the budget, which is why five tests failed with it. Now a request is stretched only as far as is harmless. Beyond that, replies wait as they did for a window.
+  then lengthened the period, and several tests lacked cuts. The trial had dropped the budget, which is why five tests failed with it. Now a request is stretched only as far as is harmless. Beyond that, replies wait as they did for a window.
 - **Harmless up to a host's p97.** The busiest host's p97 lies above the site's p99, which rose from 9.5 to 10.5 ms.
 - **Dropping an older cut once a newer one is placed.** One host in 400 did so at each cut, which broke half the cuts of 300 hosts. To wait costs nothing, as the slowest host is later still.
 - **Pacing repeats by how many hosts had repeated lately.** The last hosts of a cut then waited as long as the first, and a slow leader's p99 age was 100 to 300 ms over eight seeds. With the queue it is 89 to 126, and was 90 to 110 with the tally.
