@@ -89,3 +89,14 @@ A check is still repeated if it was too slow. No cut depends on a window any mor
 | `date-cuts-from-their-time` | 12 |
 
 `late-vouches-expire`, `no-number-before-the-claim-is-heard` and `replace-a-broken-round-cut` each fail the test that names them.
+
+## Tests that had to change
+
+| Test | Why |
+|---|---|
+| Those that spoiled cuts by reading | They write as well, since such reads cost no cut any more. |
+| `Cuts.APausedNode…` | It expected cuts to stop. That half now runs on a site that awaits every vouch. |
+| `Cuts.ADestroyedGate…`, `SlowNetwork.CutsThatFail…` | They took a mark for the start of the holds, and a timer for its cause. They now send requests until it is so. |
+| `Marks.*` | A write that happened to compress needed the worker that the test had hung. It writes noise. |
+| `LastingSnapshot.ARepeatedCreation…` | Its search stepped over the moment that it looks for. The steps are a quarter as long. |
+| `Lossless.AnotherShardsBacklog…` | Its slow link kept the standby's answers back too, and it passed only if that lasted over 30 s. The backlog now drains at the host. It still fails without its fix. |

@@ -61,7 +61,7 @@ TEST_F(LastingSnapshot, IsNotReplacedAfterBothCopiesOfAShardHaveLostIt) {
 
 TEST_F(LastingSnapshot, ARepeatedCreationConfirmsOneThatIsWhole) {
   std::optional<SnapshotStatus> whole;
-  for (Nanos delay = 1ms; !whole; delay += delay / 8) {
+  for (Nanos delay = 1ms; !whole; delay += delay / 32) {
     ASSERT_LT(delay, 2s);
     std::ignore = rig.remove("again");
     {

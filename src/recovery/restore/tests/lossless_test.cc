@@ -95,9 +95,12 @@ TEST(Lossless, AnotherShardsBacklogDoesNotProlongTheWaitForAStandInThatCannotShi
   Rig rig(1, Mirrors::kOn);
   simulator::Cluster& cluster = rig.cluster();
   ASSERT_OK(lose_a_disk_and_restart_the_site(rig));
-  cluster.network().between_sites().bytes_per_second = 20 * kKiB;
-  cluster.traffic().burst(cluster.traffic().client("east", "s0"), 400 * kKiB);
-  rig.run_for(1s);
+  // The backlog drains at its host. On a slow link it would keep the standby's answers back too.
+  cluster.machine("east-0").timing().background_job = {8s, 8s};
+  for (std::uint64_t write = 0; write < 40; ++write) {
+    cluster.traffic().client("east", "s0").write({0, write % 8 * 8 * kKiB, 8 * kKiB}, false);
+    rig.run_for(25ms);
+  }
   rig.begin(false);
   rig.run_for(35s);
   EXPECT_FALSE(rig.is_busy());
