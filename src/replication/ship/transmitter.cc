@@ -1,5 +1,8 @@
 #include "ship/transmitter.h"
 
+#include <ranges>
+
+#include "bandwidth/horizon.h"
 #include "wire/extents.h"
 #include "wire/pack.h"
 
@@ -14,6 +17,7 @@ constexpr std::size_t kMostUpdates = 256;  // On top of those. A backlog then ha
 constexpr std::uint64_t kMaxBytesInFlight = 48 * kMiB;
 constexpr std::uint64_t kMaxPlainBytesInFlight = 48 * kMiB;  // A relay holds them unpacked.
 constexpr std::uint64_t kOutsiderLeadCuts = 1024;
+constexpr Nanos kSilenceMargin = 25ms;
 constexpr Nanos kHeldMemory = 5s;
 constexpr Nanos kTrickleDelay = 50ms;  // Usually a cut comes first.
 
@@ -56,7 +60,9 @@ Transmitter::Transmitter(env::Env env, Outbox& outbox, bandwidth::Allowance& all
       worker_(worker),
       finder_(finder),
       events_(std::move(events)),
+      store_(outbox.store()),
       feed_(outbox, std::move(start)),
+      horizon_(std::make_unique<bandwidth::Horizon>()),
       standby_clock_(standby_clock),
       effort_(env.clock.steady()),
       slowness_(env.clock.boot(), feed_.waiting_bytes()),
@@ -65,7 +71,10 @@ Transmitter::Transmitter(env::Env env, Outbox& outbox, bandwidth::Allowance& all
         pump();
       })) {}
 
+Transmitter::~Transmitter() = default;
+
 void Transmitter::pump() {
+  horizon_->note_written(std::to_underlying(store_.head()), env_.clock.steady());
   while (may_start_batch()) {
     is_trickle_due_ = false;
     trickle_timer_->cancel();
@@ -76,7 +85,7 @@ void Transmitter::pump() {
     };
     const std::uint64_t room =
         std::min(allowance_.room_bytes(on_link_bytes()), kMaxBytesInFlight - in_flight_bytes_);
-    feed_.next(allowance_.step_bytes(), on_draft, room);
+    feed_.next(std::min(allowance_.step_bytes(), room_before_horizon()), on_draft, room);
   }
   if (has_outgrown_its_word()) encode(feed_.without_data());
   slowness_.note(encoding_ > 0 || feed_.awaits_disk(), env_.clock.boot(),
@@ -101,6 +110,16 @@ bool Transmitter::are_acks_prompt() const {
          std::max(last_ack_took_, unreceived_for()) <= *least_round_trip_ + *least_round_trip_ / 4;
 }
 
+// On a link with room, late receipts come from busy hosts, and waiting for them would only add to
+// the lag. The leader puts a longer backlog in order.
+std::uint64_t Transmitter::room_before_horizon() {
+  if (!allowance_.is_nearly_full()) return UINT64_MAX;
+  const bool is_all_received = encoding_ == 0 && received_ == in_flight_.size();
+  const std::uint64_t room = horizon_->room(std::to_underlying(feed_.position()), unreceived_for());
+  if (room == UINT64_MAX || (room == 0 && is_all_received) || feed_.is_behind()) return UINT64_MAX;
+  return room;
+}
+
 bool Transmitter::may_start_batch() {
   if (lacks_a_receipt()) return false;
   if (is_standby_full_ || encoding_ >= kMaxEncoding || in_flight_.size() >= kMaxBatchesInFlight ||
@@ -114,6 +133,7 @@ bool Transmitter::may_start_batch() {
     if (!trickle_timer_->is_set()) trickle_timer_->set(kTrickleDelay);
     return false;
   }
+  if (room_before_horizon() == 0) return false;
   if (allowance_.may_send(on_link_bytes())) return true;
   if (encoding_ == 0) held_by_the_link_at_ = env_.clock.steady();
   return false;
@@ -134,6 +154,8 @@ void Transmitter::encode(Draft draft) {
   const bool is_calm = allowance_.is_open() && !feed_.is_behind();
   draft.head.set_may_wait(is_calm && !draft.cut);
   draft.head.set_wants_receipt(!is_calm || !are_acks_prompt());
+  const bool wants_receipt = draft.head.wants_receipt();
+  const Lsn end{draft.head.after().exact().lsn()};
   const std::uint64_t reserved = draft.bytes;
   ++encoding_;
   in_flight_bytes_ += reserved;
@@ -152,29 +174,47 @@ void Transmitter::encode(Draft draft) {
         --encoding_;
         in_flight_bytes_ -= reserved;
         if (!message) return events_.on_error(message.error());
-        send(std::move(*message), batches, shared->bytes);
+        send(std::move(*message), {.batches = batches,
+                                   .plain_bytes = shared->bytes,
+                                   .end = end,
+                                   .wants_receipt = wants_receipt});
         pump();
       }));
   env_.loop.post(lifetime_.guard([this] { pump(); }));
 }
 
-void Transmitter::send(env::Message message, std::uint64_t batches, std::uint64_t plain_bytes) {
-  const std::uint64_t bytes = message.head.size() + message.body.size();
-  in_flight_.push_back({batches, bytes, plain_bytes, env_.clock.steady()});
-  in_flight_bytes_ += bytes;
-  in_flight_plain_bytes_ += plain_bytes;
-  allowance_.on_sent(bytes);
+void Transmitter::send(env::Message message, InFlight batch) {
+  batch.bytes = message.head.size() + message.body.size();
+  batch.sent_at = env_.clock.steady();
+  in_flight_.push_back(batch);
+  in_flight_bytes_ += batch.bytes;
+  in_flight_plain_bytes_ += batch.plain_bytes;
+  allowance_.on_sent(batch.bytes);
   message.is_backlog = feed_.is_behind();
-  events_.send(std::move(message), plain_bytes);
+  events_.send(std::move(message), batch.plain_bytes);
+  if (batch.wants_receipt && !silence_timer_->is_set()) check_silence();
+}
+
+// An ack is no measure, as it waits for two disks.
+void Transmitter::check_silence() {
+  const auto owed =
+      std::ranges::find_if(in_flight_ | std::views::drop(received_), &InFlight::wants_receipt);
+  if (owed == in_flight_.end() || !least_round_trip_ || is_standby_full_) return;
+  const Nanos patience = *least_round_trip_ * 3 / 2 + kSilenceMargin;
+  const Nanos left = std::max(owed->sent_at, heard_at_) + patience - env_.clock.steady();
+  silence_timer_->set(left > 0ns ? left : patience);
+  if (left <= 0ns) events_.on_silence();
 }
 
 void Transmitter::note_received(std::uint64_t batches) {
+  heard_at_ = env_.clock.steady();
   for (; received_ < in_flight_.size() && in_flight_[received_].batches <= batches; ++received_) {
     if (lacks_a_receipt()) held_by_the_link_at_ = env_.clock.steady();
     const InFlight& batch = in_flight_[received_];
     received_bytes_ += batch.bytes;
     const Nanos round_trip = env_.clock.steady() - batch.sent_at;
     least_round_trip_ = std::min(round_trip, least_round_trip_.value_or(round_trip));
+    horizon_->note_received(std::to_underlying(batch.end), round_trip, env_.clock.steady());
     allowance_.on_delivered(batch.bytes, round_trip);
     events_.on_receipt(batch.bytes, round_trip);
   }
