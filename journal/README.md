@@ -54,7 +54,9 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [One unpacking, sync and ack for each cut](decisions/one-sync-a-cut.md)
 - [Writing volumes back at a steady pace](decisions/paced-writeback.md)
 - [Pacing: a busy link, a short queue, the oldest cycle first](decisions/pacing.md)
+- [The period of cuts](decisions/period-of-cuts.md)
 - [Placement, and racks](decisions/placement.md)
+- [Cuts that are placed afterwards](decisions/placing-cuts.md)
 - [Problem codes](decisions/problem-codes.md)
 - [What "promotable" must know](decisions/promotable.md)
 - [Deciding a promotion once](decisions/promotion.md)
@@ -465,7 +467,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [W42 and S31: the seeds that failed in a sweep of 20,000](bugs/simulated-seeds.md)
 - [A reload committed cuts on one standby copy](bugs/slow-catch-up-of-small-writes.md)
 - [On a slow disk, a drill of a kept point ended as it began](bugs/slow-disk-ends-a-drill-of-a-point.md)
-- [A site that is slow all over keeps no leader (N136)](bugs/slow-site-keeps-no-leader.md)
+- [A site that is slow all over kept no leader (N136)](bugs/slow-site-keeps-no-leader.md)
 - [A smaller adopted volume under a removed one's name stopped both standby copies](bugs/smaller-volume-of-a-removed-name.md)
 - [A snapshot could not be made just after a pause of the commits](bugs/snapshot-held-behind.md)
 - [N145: `snapshot create` deleted a snapshot of the same name](bugs/snapshot-replaced-after-a-removal.md)
