@@ -281,8 +281,10 @@ std::uint64_t Feed::next_cut_number() const {
                                     sent_.next_cut());
 }
 
+// Numbers alone would not do: they jump to the next round one when a shard has missed the last.
 bool Feed::is_behind() const {
-  return is_before_journal() || outbox_.cuts().last_number() > next_cut_number() + kBehindCuts;
+  return is_before_journal() || (outbox_.cuts().last_number() > next_cut_number() + kBehindCuts &&
+                                 outbox_.cuts().count_from(position()) > kBehindCuts);
 }
 
 }  // namespace tidemark::ship
