@@ -149,7 +149,9 @@ void Connection::open_lane(env::LaneEvents events) {
   for (Bytes& piece : std::exchange(pieces_, {})) tls_->enqueue(std::move(piece));
   writing_ = Writing::kIdle;
   lane_ = std::make_unique<LaneStream>(
-      transport_.clock, transport_.reactor, transport_.lane_threads, *socket_, *tls_,
+      LaneStream::Means{transport_.clock, transport_.reactor, transport_.crew,
+                        transport_.lane_threads},
+      socket_, tls_,
       LaneStream::Events{[this](Frame frame) { owner_->on_frame(*this, std::move(frame)); },
                          [this](Error error) { end(std::move(error)); }},
       std::move(events));

@@ -10,32 +10,34 @@ namespace tidemark::os {
 namespace {
 
 constexpr std::size_t kRecordBytes = 16 * kKiB;  // The most that one read of TLS gives.
+constexpr std::size_t kJobBytes = 40 * kKiB;     // Less costs the loop no more than a job does.
 constexpr std::uint64_t kMostFrameBytes = 4 * kMiB;
 constexpr std::uint64_t kMostWaitingBytes = 16 * kMiB;  // For the socket, and for the loop.
 constexpr std::uint64_t kFrameCostBytes = kKiB;         // Counts tiny frames against that too.
 
 }  // namespace
 
-LaneStream::LaneStream(const env::Clock& clock, Reactor& reactor, LaneThreads& threads,
-                       Socket& socket, TlsStream& tls, Events events, env::LaneEvents lane_events)
-    : clock_(clock),
-      reactor_(reactor),
-      socket_(socket),
-      descriptor_(socket.descriptor()),
-      tls_(tls),
+LaneStream::LaneStream(Means means, std::shared_ptr<Socket> socket, std::shared_ptr<TlsStream> tls,
+                       Events events, env::LaneEvents lane_events)
+    : clock_(means.clock),
+      reactor_(means.reactor),
+      crew_(means.crew),
+      socket_(std::move(socket)),
+      descriptor_(socket_->descriptor()),
+      tls_(std::move(tls)),
       respond_(std::exchange(lane_events.respond, nullptr)),
-      bytes_heard_(tls.bytes_heard()),
-      heard_at_(clock.steady()),
+      bytes_heard_(tls_->bytes_heard()),
+      heard_at_(clock_.steady()),
       events_(std::make_shared<Callbacks>(std::move(events), std::move(lane_events))) {
-  tls_.stop_timing_arrivals();
-  if (tls_.queued_bytes() > 0) note_push(false);
+  tls_->stop_timing_arrivals();
+  if (tls_->queued_bytes() > 0) note_push(false);
   if (!respond_) {
     reactor_.post([this, alive = std::weak_ptr(alive_)] {
       if (!alive.expired()) read_answers();
     });
     return;
   }
-  const auto thread = threads.least_busy();
+  const auto thread = means.threads.least_busy();
   thread_ = thread.value_or(nullptr);
   const Status started =
       thread ? thread_->add(descriptor_, *this) : std::unexpected(thread.error());
@@ -61,9 +63,11 @@ void LaneStream::stop_answering() {
 
 // The events come last, since they may destroy the stream.
 void LaneStream::read_answers() {
+  is_read_due_ = is_lent_;
+  if (is_lent_) return;
   const std::weak_ptr alive = alive_;
   const Next next = read_some();
-  if (next == Next::kWait) socket_.when_readable([this] { read_answers(); });
+  if (next == Next::kWait) socket_->when_readable([this] { read_answers(); });
   if (next == Next::kAgain) {
     reactor_.post([this, alive] {
       if (!alive.expired()) read_answers();
@@ -82,8 +86,8 @@ void LaneStream::read_answers() {
 
 LaneStream::Next LaneStream::read_some() {
   const Result<bool> has_more = read_frames();
-  if (tls_.bytes_heard() != bytes_heard()) {
-    bytes_heard_.store(tls_.bytes_heard(), std::memory_order_relaxed);
+  if (tls_->bytes_heard() != bytes_heard()) {
+    bytes_heard_.store(tls_->bytes_heard(), std::memory_order_relaxed);
     heard_at_.store(clock_.steady(), std::memory_order_relaxed);
   }
   if (has_more) return *has_more ? Next::kAgain : Next::kWait;
@@ -96,13 +100,13 @@ LaneStream::Next LaneStream::read_some() {
 Result<bool> LaneStream::read_frames() {
   while (true) {
     if (in_.size() < filled_ + kRecordBytes) resize_unfilled(in_, filled_ + kRecordBytes);
-    const auto count = tls_.read(std::span(in_).subspan(filled_));
+    const auto count = tls_->read(std::span(in_).subspan(filled_));
     TRY(count);
     if (*count == 0) return false;
     filled_ += *count;
     const auto has_taken = take_whole_frames();
     TRY(has_taken);
-    if (*has_taken) return tls_.has_read_ahead();
+    if (*has_taken) return tls_->has_read_ahead();
   }
 }
 
@@ -155,28 +159,58 @@ void LaneStream::write(ByteView head, ByteView body) {
   append_header(out_, {FrameKind::kLane, 0, static_cast<std::uint32_t>(head.size()),
                        static_cast<std::uint32_t>(body.size())});
   out_ += head;
-  // The rest is encrypted where it lies.
-  const std::size_t joined = std::min(body.size(), kRecordBytes - out_.size() % kRecordBytes);
-  out_ += body.substr(0, joined);
-  if (!is_blocked_) return note_push(tls_.write(out_, body.substr(joined)));
-  tls_.enqueue(Bytes(out_).append(body.substr(joined)));
-  note_push(false);
+  if (!is_lent_ && tls_->queued_bytes() == 0 && body.size() < kJobBytes) {
+    out_ += body;
+    return note_push(tls_->write(out_));
+  }
+  Bytes piece;
+  piece.reserve(out_.size() + body.size());
+  enqueue(std::move(piece.append(out_).append(body)));
+  push();
 }
 
 void LaneStream::send_encoded(std::vector<Bytes> pieces, std::size_t packet_bytes) {
   const auto held = lock();
   if (is_broken_) return;
-  tls_.set_packet_bytes(packet_bytes);
-  for (Bytes& piece : pieces) tls_.enqueue(std::move(piece));
-  note_push(is_blocked_ ? false : tls_.push());
+  packet_bytes_ = packet_bytes;
+  for (Bytes& piece : pieces) enqueue(std::move(piece));
+  push();
+}
+
+void LaneStream::enqueue(Bytes piece) {
+  is_lent_ ? held_back_.push_back(std::move(piece)) : tls_->enqueue(std::move(piece));
+}
+
+void LaneStream::push() {
+  if (is_lent_ || is_broken_) return;
+  if (is_blocked_) return note_push(false);
+  tls_->set_packet_bytes(packet_bytes_);
+  if (thread_ == nullptr && tls_->queued_bytes() >= kJobBytes) return push_in_job();
+  note_push(tls_->push());
+}
+
+// The socket must be destroyed on the loop, so `done` holds it and not `work`.
+void LaneStream::push_in_job() {
+  is_lent_ = true;
+  auto done = [this, alive = std::weak_ptr(alive_), socket = socket_,
+               tls = tls_](const Result<bool>& is_unblocked) {
+    if (alive.expired()) return;
+    is_lent_ = false;
+    note_push(is_unblocked);
+    for (Bytes& piece : std::exchange(held_back_, {})) enqueue(std::move(piece));
+    // Reading comes first, or a steady sender would never hear its peer.
+    if (is_read_due_) read_answers();
+    if (!alive.expired()) push();
+  };
+  crew_.compute([&tls = *tls_] { return tls.push(); }, std::move(done));
 }
 
 void LaneStream::note_push(const Result<bool>& is_unblocked) {
-  if (!is_unblocked || tls_.queued_bytes() > kMostWaitingBytes) {
+  if (!is_unblocked || tls_->queued_bytes() > kMostWaitingBytes) {
     // The reader meets the end as well, after whatever the peer said last, and reports it.
     is_broken_ = true;
     shutdown(descriptor_, SHUT_RDWR);
-  } else if (tls_.queued_bytes() > 0 && !std::exchange(is_blocked_, true)) {
+  } else if (tls_->queued_bytes() > 0 && !std::exchange(is_blocked_, true)) {
     call_the_loop();
   }
 }
@@ -194,10 +228,10 @@ void LaneStream::run_errands() {
   const bool is_blocked = is_blocked_ && !is_broken_;
   held = {};
   if (is_blocked) {
-    socket_.when_writable([this] {
+    socket_->when_writable([this] {
       const auto held_again = lock();
       is_blocked_ = false;
-      note_push(tls_.push());
+      push();
     });
   }
   const std::weak_ptr alive = alive_;

@@ -1,13 +1,15 @@
 // Reads and writes for a connection that has opened its lane (env/lane.h), in little code: a turn
 // costs by how much code it touches. See journal/decisions/mirror-lane.md.
 //
-// The caller's end runs on the loop. The callee's end is read by a LaneThread, whose lock covers
-// reading a frame, answering it and sending the answer. Frames of other kinds go to the loop.
+// The caller's end runs on the loop, but lends the stream to a job for a large frame. The callee's
+// end is read by a LaneThread, whose lock covers reading a frame, answering it and sending the
+// answer. Frames of other kinds go to the loop.
 #pragma once
 
 #include <atomic>
 #include <vector>
 
+#include "env/crew.h"
 #include "env/lane.h"
 #include "os/frame.h"
 #include "os/lane_threads.h"
@@ -24,9 +26,16 @@ class LaneStream final : private LaneThread::Reader {
     Callback<Error> on_end;
   };
 
+  struct Means {
+    const env::Clock& clock;
+    Reactor& reactor;
+    env::Crew& crew;
+    LaneThreads& threads;
+  };
+
   // `tls` stands between two frames. Nobody else uses it or `socket` from now on.
-  LaneStream(const env::Clock& clock, Reactor& reactor, LaneThreads& threads, Socket& socket,
-             TlsStream& tls, Events events, env::LaneEvents lane_events);
+  LaneStream(Means means, std::shared_ptr<Socket> socket, std::shared_ptr<TlsStream> tls,
+             Events events, env::LaneEvents lane_events);
   ~LaneStream();
 
   // What the socket does not take is queued. Too much of that ends the connection.
@@ -54,24 +63,33 @@ class LaneStream final : private LaneThread::Reader {
   Status take(const FrameHeader& header, ByteView head, ByteView body);
   void read_answers();
   void write(ByteView head, ByteView body);
+  void enqueue(Bytes piece);
+  void push();
+  void push_in_job();
   void note_push(const Result<bool>& is_unblocked);
   void call_the_loop();
   void run_errands();
 
   const env::Clock& clock_;
   Reactor& reactor_;
-  Socket& socket_;
+  env::Crew& crew_;
+  std::shared_ptr<Socket> socket_;
   const int descriptor_;
   LaneThread* thread_ = nullptr;  // Only at the callee. Its lock then guards the next group.
 
-  TlsStream& tls_;
+  std::shared_ptr<TlsStream> tls_;
   decltype(env::LaneEvents::respond) respond_;
   Bytes in_;
   std::size_t filled_ = 0;  // Of that.
   Bytes out_;
   bool is_blocked_ = false;
   bool is_broken_ = false;
+  std::size_t packet_bytes_ = SIZE_MAX;
   Errands errands_;
+
+  bool is_lent_ = false;
+  bool is_read_due_ = false;      // Once the loan ends.
+  std::vector<Bytes> held_back_;  // Until then.
 
   std::atomic<std::uint64_t> bytes_heard_;
   std::atomic<Nanos> heard_at_;

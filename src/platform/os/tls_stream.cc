@@ -125,9 +125,8 @@ Result<bool> TlsStream::push() {
   return true;
 }
 
-Result<bool> TlsStream::write(ByteView first, ByteView second) {
-  TRY(encrypt(first));
-  if (!second.empty()) TRY(encrypt(second));
+Result<bool> TlsStream::write(ByteView part) {
+  TRY(encrypt(part));
   return flush();
 }
 

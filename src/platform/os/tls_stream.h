@@ -34,8 +34,8 @@ class TlsStream {
   std::size_t queued_bytes() const { return plain_bytes_ + unsent_.size() - sent_; }
   // Sends what is queued, or about a MiB of it. False: call again once the socket is writable.
   Result<bool> push();
-  // The same for these two, without allocating. Nothing may be queued.
-  Result<bool> write(ByteView first, ByteView second);
+  // The same for `part`, without allocating. Nothing may be queued.
+  Result<bool> write(ByteView part);
 
  private:
   static const BIO_METHOD* method();

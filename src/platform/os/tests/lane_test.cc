@@ -129,8 +129,10 @@ TEST_F(Lanes, MessagesGoBothWaysBetweenFrames) {
 
 TEST_F(Lanes, ACallerNeverBlocksAndItsQueueKeepsItsOrder) {
   Pair& pair = open();
+  paused_ = "b";  // Its loop would wait for the lock.
   pair.is_stuck = true;
   pair.send(300);  // More than the kernel holds.
+  run_for(50ms);
   pair.is_stuck = false;
   EXPECT_TRUE(is_answered(pair));
 }
@@ -148,10 +150,12 @@ TEST_F(Lanes, AnswersWaitForACallerThatDoesNotRead) {
 
 TEST_F(Lanes, AQueueWithoutEndClosesTheChannel) {
   Pair& pair = open();
+  paused_ = "b";
   pair.is_stuck = true;
   pair.send(2000);
-  pair.is_stuck = false;
   EXPECT_NE(why_closed(pair.calling), "still open");
+  pair.is_stuck = false;
+  paused_.clear();
   EXPECT_NE(why_closed(pair.called), "still open");
 }
 
