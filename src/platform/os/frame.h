@@ -19,7 +19,8 @@ enum class FrameKind : std::uint8_t {
   kRefusal,
   kKeepAlive,
   kWiden,
-  kLane  // Only for a LaneStream.
+  kLane,  // These two are only for a LaneStream.
+  kLastInTls
 };
 
 struct FrameHeader {

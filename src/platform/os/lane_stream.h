@@ -57,6 +57,7 @@ class LaneStream final : private LaneThread::Reader {
   };
 
   std::unique_lock<std::mutex> lock() const;
+  void leave_tls();
   Next read_some() override;
   Result<bool> read_frames();
   Result<bool> take_whole_frames();
@@ -84,7 +85,7 @@ class LaneStream final : private LaneThread::Reader {
   Bytes out_;
   bool is_blocked_ = false;
   bool is_broken_ = false;
-  std::size_t packet_bytes_ = SIZE_MAX;
+  std::size_t packet_bytes_;
   Errands errands_;
 
   bool is_lent_ = false;

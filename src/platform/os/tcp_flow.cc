@@ -17,6 +17,14 @@ bool use_algorithm(int socket, std::string_view name) {
   return setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), name.size()) == 0;
 }
 
+void use(int socket, Congestion congestion) {
+  if (congestion == Congestion::kEven) {
+    use_algorithm(socket, "bbr");
+  } else if (!use_algorithm(socket, "cubic")) {
+    use_algorithm(socket, "reno");
+  }
+}
+
 std::uint64_t less(std::uint64_t from, std::uint64_t part) { return from - std::min(from, part); }
 
 double ratio(std::uint64_t part, std::uint64_t whole) {
@@ -32,12 +40,10 @@ void tune_for_bulk(int socket, Congestion congestion) {
   for (const int mark : {kBulkReceiveBytes, 1}) {
     setsockopt(socket, SOL_SOCKET, SO_RCVLOWAT, &mark, sizeof mark);
   }
-  if (congestion == Congestion::kEven) {
-    use_algorithm(socket, "bbr");
-  } else if (!use_algorithm(socket, "cubic")) {
-    use_algorithm(socket, "reno");
-  }
+  use(socket, congestion);
 }
+
+void tune_for_a_lane(int socket) { use(socket, Congestion::kPrompt); }
 
 Nanos TcpFlow::wait_for(std::uint64_t bytes) const {
   const std::uint64_t to_send = unsent_bytes + bytes;

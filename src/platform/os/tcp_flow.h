@@ -14,6 +14,7 @@ enum class Congestion {
 };
 
 void tune_for_bulk(int socket, Congestion congestion);
+void tune_for_a_lane(int socket);  // A write waits for each burst, so it must be kPrompt.
 
 struct TcpFlow {
   std::uint64_t unsent_bytes = 0;
