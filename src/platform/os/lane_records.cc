@@ -17,9 +17,6 @@ constexpr std::size_t kTagBytes = 16;
 constexpr std::size_t kReadAheadBytes = 80 * kKiB;
 
 unsigned char* raw(char* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
-const unsigned char* raw(const char* bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes);
-}
 
 }  // namespace
 
@@ -50,10 +47,11 @@ bool LaneCipher::run(ByteView in, char* out, char* tag) {
   auto nonce = salt_;
   endian::store_little_u64(nonce.data(), endian::load_little_u64(nonce.data()) ^ records_++);
   EVP_CIPHER_CTX* context = context_.get();
+  const auto* text = reinterpret_cast<const unsigned char*>(std::to_address(in.begin()));
   int count = 0;
   int rest = 0;
   return EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), -1) == 1 &&
-         EVP_CipherUpdate(context, raw(out), &count, raw(in.data()), static_cast<int>(in.size())) ==
+         EVP_CipherUpdate(context, raw(out), &count, text, static_cast<int>(in.size())) ==
              1 &&
          (seals_ || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag) == 1) &&
          EVP_CipherFinal_ex(context, raw(out) + count, &rest) == 1 &&

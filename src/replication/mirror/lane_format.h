@@ -1,8 +1,6 @@
 // The bytes on a mirror's lane; see docs/formats/mirror.md.
 #pragma once
 
-#include <cstring>
-
 #include "base/ids.h"
 #include "base/units.h"
 #include "mirror/lease.h"
@@ -40,7 +38,7 @@ ByteView bytes_of(const Fixed& fixed) {
 template <typename Fixed>
 Fixed from_bytes(ByteView at_least_enough) {
   Fixed fixed{};
-  std::memcpy(&fixed, at_least_enough.data(), sizeof fixed);
+  at_least_enough.copy(reinterpret_cast<char*>(&fixed), sizeof fixed);
   return fixed;
 }
 

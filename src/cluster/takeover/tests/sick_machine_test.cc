@@ -200,12 +200,34 @@ TEST_F(SickDisk, OneWhoseSyncsEndButTakeSecondsStaysAside) {
   expect_a_stand_in_for(15s);
 }
 
-class SeldomAwake : public testing::TestWithParam<std::uint64_t> {};
+class SeldomAwake : public testing::TestWithParam<std::uint64_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(site.start_mirrored());
+    victim = site.leader() + 3;
+  }
 
+  void set_slow_job_chance(double chance) {
+    for (const auto& [name, node] : site.hosts().config().nodes) {
+      site.machine(name).timing().slow_job_chance = chance;
+    }
+  }
+
+  void expect_it_aside_until_it_is_well() {
+    EXPECT_EQ(site.key(victim).state(), mirror::ShardKey::SEALED);
+    EXPECT_LT(site.fresh_status("west").lag.value_or(1h), 500ms);
+    site.machine(host(victim)).starve({}, {});
+    EXPECT_OK(site.recover());
+  }
+
+  Site site{GetParam(), config::Mirrors::kOn};
+  int victim = 0;
+};
+
+// A job that is late besides misses a waking of 2 ms, and nothing can make up for that. So this is
+// timed with starvation as the only fault.
 TEST_P(SeldomAwake, StaysTakenOverUntilItIsWell) {
-  Site site(GetParam(), config::Mirrors::kOn);
-  ASSERT_OK(site.start_mirrored());
-  const int victim = site.leader() + 3;
+  set_slow_job_chance(0);
   site.measure(victim);
   site.machine(host(victim)).starve(2ms, 900ms);
   // The longest pause is its last sleep and the takeover, which a status may or may not fall into.
@@ -213,14 +235,19 @@ TEST_P(SeldomAwake, StaysTakenOverUntilItIsWell) {
     const std::uint64_t last = site.oracle().whole_cut();
     ASSERT_OK(site.await("a commit", [&] { return site.oracle().whole_cut() > last; }, 1s));
   }
-  EXPECT_EQ(site.key(victim).state(), mirror::ShardKey::SEALED);
   EXPECT_LT(site.peak_lag(), 2s);  // It may not vouch for all the cuts of a sleep in one waking.
-  EXPECT_LT(site.fresh_status("west").lag.value_or(1h), 500ms);
-  site.machine(host(victim)).starve({}, {});
-  EXPECT_OK(site.recover());
+  set_slow_job_chance(fake::Timing{}.slow_job_chance);
+  expect_it_aside_until_it_is_well();
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, SeldomAwake, testing::Values(14, 15, 16));
+TEST_P(SeldomAwake, IsTakenOverThoughSomeJobsAreLateBesides) {
+  site.measure(victim);
+  site.machine(host(victim)).starve(2ms, 900ms);
+  site.run_for(10s);
+  expect_it_aside_until_it_is_well();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, SeldomAwake, testing::Values(14, 15, 16, 17, 18, 19));
 
 // It wakes often enough, but gets nothing shipped.
 TEST(Starved, StepsAsideOnceTheCommitsLeaveItBehind) {
