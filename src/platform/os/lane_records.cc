@@ -51,8 +51,7 @@ bool LaneCipher::run(ByteView in, char* out, char* tag) {
   int count = 0;
   int rest = 0;
   return EVP_CipherInit_ex(context, nullptr, nullptr, nullptr, nonce.data(), -1) == 1 &&
-         EVP_CipherUpdate(context, raw(out), &count, text, static_cast<int>(in.size())) ==
-             1 &&
+         EVP_CipherUpdate(context, raw(out), &count, text, static_cast<int>(in.size())) == 1 &&
          (seals_ || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_SET_TAG, kTagBytes, tag) == 1) &&
          EVP_CipherFinal_ex(context, raw(out) + count, &rest) == 1 &&
          (!seals_ || EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_AEAD_GET_TAG, kTagBytes, tag) == 1);

@@ -1,0 +1,14 @@
+# `SeldomAwake` passed by the luck of its seeds
+
+**How it showed.** With the mirror lane, seed 16 waited over 1 s for a commit. Any change to messages redraws what a seed does, and earlier builds failed 2 or 3 seeds of 90.
+
+**Cause.** The test lets a host wake for 2 ms in every 0.9 s, and it must ship in each waking until it steps aside. The simulator also makes one job in 500 late by 1 to 30 ms.
+Of seeds 1 to 200, five failed. In each, a job of the victim's worker `ship` was late in the last waking. With only the victim's jobs on time, two others failed at the takeover,
+which has 20 ms to spare. With every machine's on time, none of 160 did.
+
+No node can make up for that. It cannot step aside at its first waking, which looks like an everyday stall, and others do not act on a silence of under 1 s.
+
+**Fix.** The timed test has starvation as its only fault, with the same limits and six seeds for three. A second keeps the late jobs, and checks the takeover and the recovery.
+So nothing now bounds the pause when both faults meet: a late job then costs one more sleep.
+
+**Tests:** `SeldomAwake.*`.
