@@ -91,6 +91,7 @@ void Primary::follow_config() {
 void Primary::follow_standby() {
   if (site_ == nullptr) return;
   heir_ = placement_of(*site_, terms_).lasting_copy();
+  third_voter_ = heir_.empty() ? "" : placement_of(*site_, terms_).third_voter();
   if (guard_) guard_->set_options(guard_options());
   const rejoin::Interim& interim = site_->interim();
   outbox_->set_keeps_changes(interim.awaits_rejoin());
@@ -128,7 +129,7 @@ StartCheck::Site Primary::start_check_site() const {
           etcd_interval(config, kShortestNoteInterval),
           site_->node().site,
           config.other_site(site_->node().site),
-          may_move ? config.partner_of(config.shards.at(terms_.shard), site_->node()) : "",
+          may_move,
           has_other_machines(config, site_->node())};
 }
 
@@ -155,6 +156,9 @@ void Primary::seek_start_check(const Options& options) {
           std::move(events_.on_short), [this] { return frontend_ && guard_->check_lease(); },
           [this] {
             if (frontend_) frontend_->on_store_progress();
+          },
+          [this](const mirror::ShardKey& key) {
+            site_->station().note_own_key(terms_.shard, key);
           }});
 }
 
@@ -185,7 +189,7 @@ void Primary::on_home() {
             }
             has_bequeathed_ |= key.state() == mirror::ShardKey::MIRRORED &&
                                key.heir_terms().bar_ends_with_rejoin();
-            site_->station().note_key(terms_.shard, key);
+            site_->station().note_own_key(terms_.shard, key);
           },
           [this] {
             return sender_ && sender_->awaits_disk() ? std::optional(gate_.answerable())
@@ -196,7 +200,9 @@ void Primary::on_home() {
           [this] { return sender_ && sender_->is_held_by_the_link(); },
           [this] { site_->station().note_keeping_up(); },
           [this] { return local_feed_ ? local_feed_->needs_from() : std::nullopt; },
-          [this] { return heir_terms(); }, std::bind_front(&Primary::ask_for_title, this),
+          [this] { return heir_terms(); }, [this] { return may_have_an_heir(); },
+          [this] { return site_->station().has_word_for_etcd(); },
+          [this](const wire::Epoch& later) { events_.on_higher_epoch(later); },
           [this] { return gate_.answerable(); }, [this] { events_.on_claimed(); }});
   if (const auto seal = start_check_->standing_seal()) guard_->begin_under(*seal);
 }
@@ -217,7 +223,9 @@ takeover::Guard::Options Primary::guard_options() const {
       .tail_bytes =
           kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
       .read_interval = etcd_interval(config, 1s),
-      .has_local_copy = config.source_copies > 1,
+      .poll = {terms_.shard, terms_.epoch,
+               heir_.empty() ? std::vector<std::string>{}
+                             : std::vector{node.name, heir_, third_voter_}},
       .owner = wire::last_move(terms_.epoch, terms_.shard),
       .folder = folder_};
 }
@@ -337,10 +345,22 @@ void Primary::on_store_progress() {
   append_owed_note();
   if (start_check_) start_check_->on_store_progress();
   if (guard_) guard_->on_store_progress();
+  if (is_only_on_the_way()) return frontend_->on_store_progress();
   on_answerable();
   if (!outbox_ && store_.durable() - store_.scheduled() >= std::min(store_.capacity() / 8, kMiB)) {
     store_.set_apply_limit(store_.durable());
   }
+}
+
+// Whether the news is of writes that are not answerable yet, in a journal with room to spare. That
+// is nothing to the shipping, which is told when they become so.
+bool Primary::is_only_on_the_way() {
+  if (!frontend_ || !sender_) return false;
+  const Marks now{store_.head(), store_.durable(), guard_->answerable()};
+  const Marks before = std::exchange(marks_, now);
+  return now.answerable == before.answerable && now.answerable < now.head &&
+         (now.head != before.head || now.durable != before.durable) && !long_write_waits_ &&
+         now.head - outbox_->limit() < store_.capacity() / 4;
 }
 
 void Primary::watch_long_writes() {
@@ -368,6 +388,7 @@ void Primary::make_room_for_a_long_write() {
 void Primary::on_answerable() {
   // Before the replies: a copy of the disk that lacks an answered write must not pass as current.
   if (guard_ && (frontend_ || is_sealing_)) {
+    marks_.answerable = guard_->answerable();
     // The peers are most likely those same neighbours.
     if (guard_->are_neighbours_silent()) start_check_->receipts().doubt_the_peers();
     start_check_->tell(guard_->is_mirrored() ? kNoteGapMirrored : 0ns);
