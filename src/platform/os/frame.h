@@ -19,8 +19,7 @@ enum class FrameKind : std::uint8_t {
   kRefusal,
   kKeepAlive,
   kWiden,
-  kLane,  // These two are only for a LaneStream.
-  kLastInTls
+  kLane  // Only for a LaneStream.
 };
 
 struct FrameHeader {

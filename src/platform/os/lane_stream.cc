@@ -10,7 +10,8 @@
 namespace tidemark::os {
 namespace {
 
-constexpr std::size_t kJobBytes = 40 * kKiB;  // Less costs the loop no more than a job does.
+constexpr std::size_t kRecordBytes = 16 * kKiB;  // The most that one read of TLS gives.
+constexpr std::size_t kJobBytes = 40 * kKiB;     // Less costs the loop no more than a job does.
 constexpr std::uint64_t kMostFrameBytes = 4 * kMiB;
 constexpr std::uint64_t kMostWaitingBytes = 16 * kMiB;  // For the socket, and for the loop.
 constexpr std::uint64_t kFrameCostBytes = kKiB;         // Counts tiny frames against that too.
@@ -30,11 +31,10 @@ LaneStream::LaneStream(Means means, std::shared_ptr<Socket> socket, std::shared_
       bytes_heard_(tls_->bytes_heard()),
       heard_at_(clock_.steady()),
       events_(std::make_shared<Callbacks>(std::move(events), std::move(lane_events))) {
-  tls_->prepare_for_a_lane();
+  tls_->stop_timing_arrivals();
   tune_for_a_lane(descriptor_);
   if (tls_->queued_bytes() > 0) note_push(false);
   if (!respond_) {
-    leave_tls();
     reactor_.post([this, alive = std::weak_ptr(alive_)] {
       if (!alive.expired()) read_answers();
     });
@@ -56,14 +56,6 @@ LaneStream::~LaneStream() {
 
 std::unique_lock<std::mutex> LaneStream::lock() const {
   return thread_ != nullptr ? thread_->lock() : std::unique_lock<std::mutex>();
-}
-
-// The caller does so first, once the callee has opened its end. The callee follows. So neither
-// end's TLS has read ahead into the other's records.
-void LaneStream::leave_tls() {
-  tls_->enqueue(encode_header({FrameKind::kLastInTls}));
-  const Status left = tls_->send_lane_records();
-  left ? push() : note_push(std::unexpected(left.error()));
 }
 
 void LaneStream::stop_answering() {
@@ -110,7 +102,7 @@ LaneStream::Next LaneStream::read_some() {
 // Until a frame is whole. True if more may have come that the socket no longer shows.
 Result<bool> LaneStream::read_frames() {
   while (true) {
-    if (in_.size() < filled_ + kLaneRecordBytes) resize_unfilled(in_, filled_ + kLaneRecordBytes);
+    if (in_.size() < filled_ + kRecordBytes) resize_unfilled(in_, filled_ + kRecordBytes);
     const auto count = tls_->read(std::span(in_).subspan(filled_));
     TRY(count);
     if (*count == 0) return false;
@@ -142,10 +134,7 @@ Result<bool> LaneStream::take_whole_frames() {
 }
 
 Status LaneStream::take(const FrameHeader& header, ByteView head, ByteView body) {
-  if (header.kind == FrameKind::kLastInTls) {
-    TRY(tls_->read_lane_records());
-    if (thread_ != nullptr) leave_tls();
-  } else if (header.kind != FrameKind::kLane) {
+  if (header.kind != FrameKind::kLane) {
     errands_.frame_bytes += kFrameCostBytes + header.payload_bytes();
     if (errands_.frame_bytes > kMostWaitingBytes) return fail("the peer sends too fast");
     errands_.frames.push_back({header.kind, header.number, {Bytes(head), Bytes(body)}});

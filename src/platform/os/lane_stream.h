@@ -57,7 +57,6 @@ class LaneStream final : private LaneThread::Reader {
   };
 
   std::unique_lock<std::mutex> lock() const;
-  void leave_tls();
   Next read_some() override;
   Result<bool> read_frames();
   Result<bool> take_whole_frames();

@@ -54,9 +54,7 @@ const BIO_METHOD* TlsStream::method() {
 
 int TlsStream::receive(std::span<char> out) {
   if (!times_arrivals_) {
-    const ssize_t count = TEMP_FAILURE_RETRY(recv(socket_, out.data(), out.size(), 0));
-    if (count > 0) bytes_heard_ += count;
-    return static_cast<int>(count);
+    return static_cast<int>(TEMP_FAILURE_RETRY(recv(socket_, out.data(), out.size(), 0)));
   }
   iovec part{out.data(), out.size()};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control{};
@@ -66,7 +64,6 @@ int TlsStream::receive(std::span<char> out) {
                 .msg_controllen = control.size()};
   arrivals_.before_read();
   const ssize_t count = TEMP_FAILURE_RETRY(recvmsg(socket_, &header, 0));
-  if (count > 0) bytes_heard_ += count;
   if (count > 0) arrivals_.after_read(stamp_of(header), std::cmp_less(count, out.size()));
   return static_cast<int>(count);
 }
@@ -86,35 +83,10 @@ TlsStream::TlsStream(SSL_CTX* context, int socket, Side side, const env::Clock& 
   (side == Side::kDialler ? SSL_set_connect_state : SSL_set_accept_state)(ssl_.get());
 }
 
-void TlsStream::prepare_for_a_lane() {
+void TlsStream::stop_timing_arrivals() {
   const int no = 0;
   setsockopt(socket_, SOL_SOCKET, SO_TIMESTAMPNS, &no, sizeof no);
   times_arrivals_ = false;
-  SSL_set_read_ahead(ssl_.get(), 0);
-}
-
-Status TlsStream::send_lane_records() {
-  if (sealer_) return fail("the lane's records have begun already");
-  while (!plain_.empty()) TRY(encrypt_slice());
-  sealer_.emplace(exported_keys(ssl_.get(), true));
-  return {};
-}
-
-Status TlsStream::read_lane_records() {
-  if (opener_ || has_read_ahead()) return fail("the peer began the lane's records out of turn");
-  opener_.emplace(exported_keys(ssl_.get(), false));
-  return {};
-}
-
-Result<std::size_t> TlsStream::read_lane_record(std::span<char> out) {
-  while (true) {
-    if (auto opened = opener_->open(out); !opened || *opened != 0) return opened;
-    const int count = receive(opener_->space());
-    if (count == 0) return fail("closed by the peer");
-    if (count < 0 && errno == EAGAIN) return 0;
-    if (count < 0) return fail("{}", std::generic_category().message(errno));
-    opener_->advance(count);
-  }
 }
 
 Result<bool> TlsStream::shake_hands() {
@@ -131,7 +103,6 @@ Result<pki::Subject> TlsStream::peer() const {
 }
 
 Result<std::size_t> TlsStream::read(std::span<char> out) {
-  if (opener_) return read_lane_record(out);
   if (ERR_peek_error() != 0) ERR_clear_error();  // Another's error would pass for ours.
   std::size_t count = 0;
   const int outcome = SSL_read_ex(ssl_.get(), out.data(), out.size(), &count);
@@ -160,7 +131,6 @@ Result<bool> TlsStream::write(ByteView part) {
 }
 
 Status TlsStream::encrypt(ByteView part) {
-  if (sealer_) return sealer_->seal(part, unsent_);
   if (++writes_ % kWritesPerKey == 0) SSL_key_update(ssl_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
   std::size_t count = 0;
   if (SSL_write_ex(ssl_.get(), part.data(), part.size(), &count) == 1) return {};

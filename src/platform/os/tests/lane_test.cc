@@ -181,7 +181,7 @@ TEST_F(Lanes, ManyShareAFewThreads) {
   EXPECT_EQ(lane_threads(), LaneThreads::kMostThreads);
 }
 
-TEST_F(Lanes, AFloodOfTinyFramesIsAnswered) {
+TEST_F(Lanes, KeysAreRenewedOnTheWay) {
   std::size_t answers = 0;
   Pair& next = pairs_.emplace_back();
   next.called.after_message = [&] {
