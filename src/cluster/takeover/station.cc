@@ -131,8 +131,9 @@ std::vector<AbsentShard> Station::absent_shards() const {
   std::vector<AbsentShard> shards = takeover_leader_->absent_shards();
   for (AbsentShard& shard : shards) {
     const auto open = successions_.find(shard.name);
-    if (open == successions_.end() || open->second.problem().empty()) continue;
-    shard.handover = {.obstacle = open->second.problem()};
+    if (open == successions_.end() || open->second.has_ended()) continue;
+    const std::string why = shard.awaits_confirm ? shard.obstacle : open->second.problem();
+    if (!why.empty()) shard.handover = {.obstacle = why};
   }
   return shards;
 }

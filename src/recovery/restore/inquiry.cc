@@ -71,6 +71,21 @@ bool is_superseded(const ShardFacts& shard) {
 
 using Keys = std::map<std::string, env::Entry>;
 
+// The voters decide no handover that etcd shows from before a break, and a lost disk cannot take
+// the key back. So the restore goes by the seal behind it, and replaces the key.
+void pass_over_a_stalled_handover(ShardFacts& shard) {
+  mirror::ShardKey& key = shard.key.shard_key;
+  const wire::Owner& owner = shard.standing.owner();
+  if (shard.standing.phase() != Standing::LOST || !shard.awaits_confirm ||
+      key.state() != mirror::ShardKey::HANDING_OVER || key.epoch() != shard.standing.epoch() ||
+      key.owner().number() != owner.number() + 1) {
+    return;
+  }
+  key.set_state(mirror::ShardKey::SEALED);
+  key.mutable_heir_terms()->set_heir(key.owner().node());
+  owner.number() == 0 ? key.clear_owner() : void(*key.mutable_owner() = owner);
+}
+
 void read_keys(env::Etcd& etcd, Callback<Result<Keys>> done) {
   wire::read_through_stall<Keys>(
       [&etcd](auto on_read) { etcd.get_prefix(mirror::kKeyPrefix, std::move(on_read)); },
@@ -199,6 +214,7 @@ Status Inquiry::note(Result<std::map<std::string, env::Entry>> keys) {
     auto key = mirror::parse_key(name, (*keys)[mirror::key_of(name)]);
     TRY(key);
     shard.key = std::move(*key);
+    pass_over_a_stalled_handover(shard);
     if (!is_superseded(shard)) continue;
     shard.standing.set_phase(Standing::NOT_SERVING);
     shard.standing.set_problem("it has been handed over to " + shard.key.shard_key.owner().node());

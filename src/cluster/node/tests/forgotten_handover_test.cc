@@ -1,5 +1,6 @@
 // A handover that the standby never had: etcd forgets it, or a promotion ends it.
 #include "node/tests/handover_rig.h"
+#include "simulator/commands.h"
 
 namespace tidemark::node {
 namespace {
@@ -168,6 +169,21 @@ TEST(ForgottenHandover, OneThatAPowerCutInterruptedGoesOnIfTheOperatorVouchesFor
   ASSERT_OK(rig.confirm("east", /*trusts_etcd=*/true));
   ASSERT_OK(rig.await_serving("east-1"));
   expect_no_loss(rig, "east-1");
+}
+
+TEST(ForgottenHandover, OneThatNobodyVouchesForDoesNotBarTheRestoreOfItsOwner) {
+  HandoverRig rig;
+  ASSERT_OK(cut_power_at_the_swap(rig));
+  rig.hosts().wipe("east-0");
+  rig.hosts().start_the_dead();
+  rig.run_for(5s);
+  simulator::Mayhem mayhem(rig);
+  mayhem.rolled_back_etcds.insert("east");  // So its operator does not vouch for etcd.
+  mayhem.chores.calm_down();
+  mayhem.chores.begin([&](simulator::Chore& chore) { restore_source(mayhem, chore); });
+  ASSERT_OK(rig.await("the restore", [&] { return mayhem.chores.check_all_done().has_value(); }));
+  EXPECT_OK(rig.await_serving("east-0"));
+  EXPECT_OK(rig.catch_up());
 }
 
 TEST(ForgottenHandover, AnHeirThatHasServedKeepsTheShard) {
