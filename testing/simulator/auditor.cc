@@ -32,15 +32,20 @@ void Auditor::read_drill() {
 }
 
 void Auditor::begin_snapshot(Nanos age) {
-  const env::Env env = cluster_.console(cluster_.standby()).env();
+  const bool has_only_second_copies =
+      std::ranges::any_of(cluster_.config().nodes_of(cluster_.source()), [&](const auto& name) {
+        const node::Node* node = cluster_.hosts().node(name);
+        return node != nullptr && wire::feeds_second_copies(node->record(), cluster_.source());
+      });
+  const std::string site = has_only_second_copies ? cluster_.source() : cluster_.standby();
+  const env::Env env = cluster_.console(site).env();
   const Parts* parts = &cluster_.hosts().parts();
   inspect::SnapshotOrder order{.name = std::to_string(++snapshots_begun_)};
   if (age > 0ns && cluster_.config().history.window != 0ns) order.at = env.clock.wall() - age;
   if (snapshots_begun_ % 2 == 1) order.keep = 1min;  // A wall clock's step passes that.
   order.is_expendable = snapshots_begun_ % 3 == 0;
   if (snapshots_begun_ % 3 == 2) order.databases = {parts->begin()->second.volumes[0].database};
-  site_snapshots_ =
-      std::make_unique<inspect::SiteSnapshots>(env, cluster_.config(), cluster_.standby());
+  site_snapshots_ = std::make_unique<inspect::SiteSnapshots>(env, cluster_.config(), site);
   const Nanos now = cluster_.world().now();
   site_snapshots_->create(order, [this, parts, now](const Result<history::SnapshotStatus>& made) {
     if (made) {

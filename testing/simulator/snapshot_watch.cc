@@ -46,7 +46,8 @@ bool SnapshotWatch::may_have_ended(const Owed& owed) const {
       hosts.disk_failed_at(owed.node) >= owed.since || was_undone(owed)) {
     return true;
   }
-  const bool has_had_clients = cluster_.oracle().epoch().number() != owed.about.point().epoch();
+  const bool has_had_clients = cluster_.oracle().epoch().number() != owed.about.point().epoch() ||
+                               cluster_.machine(owed.node).site() == cluster_.source();
   if (hosts.disk_filled_at(owed.node) >= owed.since &&
       (owed.about.is_expendable() || has_had_clients)) {
     return true;

@@ -23,6 +23,13 @@ constexpr int kMostAttempts = 12;
 constexpr int kAttemptsForEveryCopy = 5;
 constexpr std::uint64_t kMostCutsBehind = 40;  // A copy that is further back is not waited for.
 
+// Only an owner knows: a local copy may still have the last image from before the rejoin.
+bool feeds_second_copies(const history::Answers& answers) {
+  return std::ranges::any_of(answers, [](const Result<history::Answer>& answer) {
+    return answer && answer->reply.state().has_newest() && answer->reply.state().has_second_copy();
+  });
+}
+
 }  // namespace
 
 history::Answers of_second_copies(history::Answers answers) {
@@ -165,6 +172,7 @@ Status SiteSnapshots::pin_the_past() {
 }
 
 Status SiteSnapshots::hold_the_present() {
+  order_.is_of_second_copies |= feeds_second_copies(states_);
   const history::Answers states = order_.is_of_second_copies ? of_second_copies(states_) : states_;
   std::map<std::string, const history::proto::State*> best_informed;
   history::Lines lines;
@@ -177,7 +185,8 @@ Status SiteSnapshots::hold_the_present() {
     if (state.image_cut().number() != 0 && !state.is_outsider()) lines.push_back(line);
     objections_[line->shard()] = fmt::format(
         "{} on {} {}", line->shard(), line->node(),
-        !state.is_standby() ? "is not a standby"
+        !state.is_standby()
+            ? order_.is_of_second_copies ? "has no current second copy" : "is not a standby"
         : state.is_left_behind()
             ? "is left behind by the committed cut: add --partial, or name an earlier time"
             : "does not hold the committed cut yet");
