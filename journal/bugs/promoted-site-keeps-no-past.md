@@ -4,11 +4,11 @@
 
 **Cause:** its [second copies](../decisions/second-copies-after-promotion.md) commit cuts as a standby does, but only a rollback's undo was allowed to use them.
 
-**Fix:** they make points of those cuts, and `snapshot create` turns to them whenever an owner says that it feeds them. The owners regain both, as any copy does, so each is on two disks.
+**Fix:** `snapshot create` turns to them whenever an owner says that it feeds them. The owners regain each snapshot, as any copy does, so it is on two disks.
 The backup reads the other site only once that has an image, so a chain goes on through the failover, and stays incremental.
 
 **Rejected:** asking the second copies whether they take cuts. A local copy keeps its last image for a while after the rejoin, so a snapshot could have been of a stale cut.
 
-**Left:** while a shard's second copy is down, no snapshot of that shard can be made. With one standby copy there is none (N83). What the points cost an owner's writes was not measured.
+**Left:** the history still gains no points there. While a shard's second copy is down, no snapshot of that shard can be made. With one standby copy there is none (N83).
 
 **Tests:** `tests/recovery/test_promoted_site.py`. The simulator's runs take their snapshots there too.

@@ -1,11 +1,11 @@
-"""A promoted site keeps snapshots, points and backups, with no other site in sight."""
+"""A promoted site keeps snapshots and backups, with no other site in sight."""
 
 import random
 
-from drills import next_point, write_and_replicate
+from drills import connect, write_and_replicate
 from harness import Lab, run, wait_until
-from recovery.test_backup import VOLUME, back_up
-from steps import HISTORY, LOCAL_COPIES, await_volume, small_lab
+from recovery.test_backup import VOLUME, back_up, exports_of
+from steps import LOCAL_COPIES, await_volume, small_lab
 
 LENGTH = 1 << 20
 
@@ -20,14 +20,23 @@ def read(lab: Lab) -> bytes:
     return bytes(await_volume(lab, "west", VOLUME).pread(LENGTH, 0))
 
 
+def keep(lab: Lab, name: str, content: bytes) -> None:
+    """A snapshot is of the committed cut, which is a moment behind the last write."""
+    def has_it() -> bool:
+        lab.tidemark("snapshot", "delete", name, site="west", check=False)
+        lab.tidemark("snapshot", "create", name, site="west")
+        return bytes(connect(exports_of(lab, name)[VOLUME]).pread(LENGTH, 0)) == content
+    wait_until(has_it, "a snapshot with the last write")
+
+
 def test_its_backups_go_on_from_the_standbys_and_restore(lab: Lab) -> None:
-    small_lab(lab, standby_nodes=3, set=[*LOCAL_COPIES, *HISTORY])
+    small_lab(lab, standby_nodes=3, set=LOCAL_COPIES)
     write_and_replicate(lab, b"old" * LENGTH)
     back_up(lab)
     lab.kill("east")
     lab.promote()
     written = write(lab, 1)
-    next_point(lab)  # So the second copies have committed that.
+    keep(lab, "monday", written)
     backup = back_up(lab)
     assert backup.name.endswith("-incremental")
     run("qemu-img", "compare", "-F", "raw", backup / f"{VOLUME}.qcow2", lab.exports("west")[VOLUME])
@@ -37,18 +46,17 @@ def test_its_backups_go_on_from_the_standbys_and_restore(lab: Lab) -> None:
     assert has_it
 
 
-def test_it_rolls_back_to_its_own_points_and_snapshots_also_after_the_rejoin(lab: Lab) -> None:
-    small_lab(lab, standby_nodes=3, set=[*LOCAL_COPIES, *HISTORY])
+def test_it_rolls_back_to_its_own_snapshots_also_after_the_rejoin(lab: Lab) -> None:
+    small_lab(lab, standby_nodes=3, set=LOCAL_COPIES)
     write_and_replicate(lab, b"old" * LENGTH)
     lab.kill("east")
     lab.promote()
     contents = [write(lab, 1)]
-    point = next_point(lab)
+    keep(lab, "monday", contents[0])
     contents.append(write(lab, 2))
-    next_point(lab)
-    lab.tidemark("snapshot", "create", "tuesday", site="west")
+    keep(lab, "tuesday", contents[1])
     write(lab, 3)
-    lab.tidemark("rollback", "db000", site="west", at=point, yes=True)
+    lab.tidemark("rollback", "db000", site="west", to="monday", yes=True)
     assert contents.index(read(lab)) == 0
 
     lab.start("east")
@@ -57,5 +65,3 @@ def test_it_rolls_back_to_its_own_points_and_snapshots_also_after_the_rejoin(lab
     lab.wait_until_replicated("east")
     lab.tidemark("rollback", "db000", site="west", to="tuesday", yes=True)
     assert contents.index(read(lab)) == 1
-    lab.tidemark("rollback", "db000", site="west", at=point, yes=True)
-    assert contents.index(read(lab)) == 0

@@ -279,14 +279,12 @@ void HistoryService::pass_cuts(const ship::Commitment& stored) {
     return wire::has_two_images(stored.record) &&
            wire::cut_of(held.cut().name()) == wire::cut_of(stored.record.members().whole().cut());
   };
-  // A promoted site's second copies commit cuts among themselves, once they have entered its epoch.
-  const bool makes_points = !is_second_copy_ || stored.record.committed().number() != 0;
   auto pass = [&](const ship::proto::HeldCut& held, const wire::Members& shards, bool is_stop) {
     // An earlier one has been folded into staging, or applied in a first copy.
     if (Lsn{held.lsn()} < store_.scheduled()) return;
     proto::Point point = point_of(held);
     *point.mutable_members() = shards;
-    if (makes_points && config_.history.window != 0ns && Lsn{held.lsn()} >= past_->earliest() &&
+    if (!is_second_copy_ && config_.history.window != 0ns && Lsn{held.lsn()} >= past_->earliest() &&
         !awaits_comparison()) {
       window_->on_cut(point, Lsn{held.lsn()}, is_stop,
                       [&] { return volumes_by_layout(point, false); });
