@@ -63,7 +63,15 @@ Problems block_problems(const admin::proto::ShardStatus& shard) {
                                          "this lasts, its disk is too slow or too busy",
                                          shard.name(), config::format_duration(age))});
   }
-  if (shard.is_slowed()) {
+  // A copy that takes no client's writes stages what its volumes do not keep up with.
+  if (shard.is_slowed() && shard.phase() == admin::proto::ShardStatus::RECEIVING) {
+    problems.push_back(
+        {Code::kVolumesBehind,
+         fmt::format(
+             "its disk takes the writes to {} more slowly than they come, and what waits in "
+             "staging keeps growing",
+             shard.name())});
+  } else if (shard.is_slowed()) {
     problems.push_back(
         {Code::kWritesSlowed,
          fmt::format("slows the writes to {} down, because its disk does not keep up with {}",

@@ -22,6 +22,7 @@ constexpr auto kNames = std::to_array<Naming>({
     {kMachineSick, "machine-sick"},
     {kDiskFull, "disk-full"},
     {kWritesSlowed, "writes-slowed"},
+    {kVolumesBehind, "volumes-behind"},
     {kLongHolds, "long-holds"},
     {kNoLeader, "no-leader"},
     {kEtcdDown, "etcd-down"},

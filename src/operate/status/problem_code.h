@@ -10,6 +10,7 @@ enum class Code {
   kMachineSick,
   kDiskFull,
   kWritesSlowed,
+  kVolumesBehind,
   kLongHolds,
   kNoLeader,
   kEtcdDown,

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Nanos kSlowReads = 100ms;
 constexpr Nanos kLongestRespite = 5s;
+constexpr Nanos kIdleAfter = 10s;
 
 }  // namespace
 
@@ -17,6 +18,7 @@ Resolver::Resolver(env::Env env, store::Store& store, Callback<> on_ready)
 std::shared_ptr<Assembly> Resolver::admit(std::span<const Piece> pieces,
                                           const proto::References& list) {
   auto assembly = std::make_shared<Assembly>(window_.admit(pieces, list));
+  admitted_at_ = env_.clock.steady();
   is_admitting_ = true;
   for (std::size_t i = 0; i < assembly->reads().size(); ++i) {
     auto supply = [this, assembly, i](Result<Bytes> bytes) {
@@ -29,6 +31,12 @@ std::shared_ptr<Assembly> Resolver::admit(std::span<const Piece> pieces,
   is_admitting_ = false;
   if (!assembly->is_ready()) waiting_.push_back({assembly, env_.clock.steady()});
   return assembly;
+}
+
+void Resolver::note_all_stored() {
+  if (!admitted_at_ || env_.clock.steady() < *admitted_at_ + kIdleAfter) return;
+  admitted_at_.reset();
+  window_ = Window(window_bytes(store_.capacity()));
 }
 
 void Resolver::on_read() {

@@ -14,6 +14,8 @@ class Resolver {
 
   // As Window::admit().
   std::shared_ptr<Assembly> admit(std::span<const Piece> pieces, const proto::References& list);
+  // Every admitted batch is in the store. A channel that has long been idle then frees its window.
+  void note_all_stored();
   std::optional<Nanos> reading_since() const;  // For the oldest batch that still waits.
   // Lately reads have held a batch up, so the source should spare them.
   bool is_slow() const;
@@ -32,6 +34,7 @@ class Resolver {
   Window window_;
   bool is_admitting_ = false;
   std::deque<Waiting> waiting_;
+  std::optional<Nanos> admitted_at_;  // None while the window is empty.
   Nanos ready_at_ = Nanos::min();
   Nanos slow_until_ = Nanos::min();
   Lifetime lifetime_;

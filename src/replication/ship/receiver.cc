@@ -170,6 +170,7 @@ void Receiver::on_inbox_change() {
     }
     unpack_more();
   } while (!unpacked_.empty() && inbox_.has_room(unpacked_.front().pieces));
+  if (arrived_.empty() && unpacking_ == 0 && unpacked_.empty()) resolver_.note_all_stored();
   answer_in_turn();
   if (receipt.has_receipt()) events_.send(wire::pack(receipt));
   acknowledge();

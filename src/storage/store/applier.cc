@@ -513,13 +513,16 @@ void Applier::run_step() {
 void Applier::finish_step(const Status& status) {
   if (host_.is_halted()) return;
   is_running_ = false;
+  std::uint64_t committed_bytes = 0;
   for (Layer& layer : layers_) {
     const Content now = step_->contents[layer.staging.get()];
     if (layer.manifest.is_draining() && now.bytes < layer.content.bytes) {
       drained_bytes_ += layer.content.bytes - now.bytes;
     }
     layer.content = now;
+    if (layer.manifest.is_draining()) committed_bytes += now.bytes;
   }
+  growth_.note(committed_bytes, env_.clock.steady());
   const int code = status ? 0 : status.error().code;
   space_wanted_ = code == ENOSPC ? step_->space_needed : 0;
   if (status) {

@@ -17,6 +17,7 @@
 #include "store/journal.h"
 #include "store/pipeline.h"
 #include "store/staging.h"
+#include "store/staging_growth.h"
 
 namespace tidemark::store {
 
@@ -51,6 +52,7 @@ class Applier {
   std::optional<Lsn> damaged_staging() const {
     return load_failed_at_ && is_index_damaged_ ? std::optional(filling_from()) : std::nullopt;
   }
+  bool is_staging_growing() const { return growth_.has_lasted(env_.clock.steady()); }
   bool has_staging() const { return !layers_.empty(); }
   // All up to applied(), whether it is part of the image or not.
   const std::shared_ptr<Image>& newest() const { return newest_; }
@@ -175,6 +177,7 @@ class Applier {
   std::vector<Layer> layers_;  // Oldest first.
   std::shared_ptr<Image> image_;
   std::shared_ptr<Image> newest_;
+  StagingGrowth growth_;
   std::uint64_t drained_bytes_ = 0;
   std::atomic<std::uint64_t> shown_bytes_ = 0;  // Of the filling layer.
   std::uint64_t drain_bytes_ = step_bytes_;     // In one step.

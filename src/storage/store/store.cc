@@ -171,7 +171,8 @@ class JournaledStore final : public Store, private Host {
   }
 
   Slowing slowing() const override {
-    return {pacer_.slowed(), pacer_.has_slowed_lately(env_.clock.steady()),
+    return {pacer_.slowed(),
+            pacer_.has_slowed_lately(env_.clock.steady()) || applier_.is_staging_growing(),
             volumes_->keeper().is_full(), volumes_->keeper().logged_runs()};
   }
 

@@ -160,6 +160,25 @@ TEST_F(Applying, StagingDrainsThoughRecordsNeverStopRushingIn) {
   EXPECT_EQ(read_file("/shard/volumes/data", 0, 1), "x");
 }
 
+TEST_F(Applying, StagingThatKeepsGrowingIsToldOfUntilItStops) {
+  machine.timing().disk = 100ms;
+  options.folder = "/large";
+  options.volumes = {{"log", kGiB}};
+  restart();
+  const Bytes data = pattern(1, 4 * kKiB);
+  std::uint64_t pages = 0;
+  for (const Nanos end = world.now() + 2min; !store->slowing().is_lasting; world.run_for(20ms)) {
+    ASSERT_LT(world.now(), end) << store->staged_bytes();
+    while (store->has_room(data.size(), 1)) store->append_write(kLog, ++pages * 8 * kKiB, data);
+    store->set_apply_limit(store->durable());
+    store->set_spill_limit(store->durable());
+  }
+  EXPECT_GT(world.now(), 50s);
+  machine.timing().disk = 0ms;
+  drain();
+  EXPECT_FALSE(store->slowing().is_lasting);
+}
+
 TEST_F(Applying, FullDiskPausesItUntilSpaceIsFreed) {
   disk.faults().capacity = disk.bytes_used();
   store->set_apply_limit(write(kLog, 0, "waits"));
