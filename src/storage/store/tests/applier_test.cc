@@ -1,3 +1,4 @@
+#include "store/staging_growth.h"
 #include "store/tests/rig.h"
 
 namespace tidemark::store {
@@ -160,23 +161,22 @@ TEST_F(Applying, StagingDrainsThoughRecordsNeverStopRushingIn) {
   EXPECT_EQ(read_file("/shard/volumes/data", 0, 1), "x");
 }
 
-TEST_F(Applying, StagingThatKeepsGrowingIsToldOfUntilItStops) {
-  machine.timing().disk = 100ms;
-  options.folder = "/large";
-  options.volumes = {{"log", kGiB}};
-  restart();
-  const Bytes data = pattern(1, 4 * kKiB);
-  std::uint64_t pages = 0;
-  for (const Nanos end = world.now() + 2min; !store->slowing().is_lasting; world.run_for(20ms)) {
-    ASSERT_LT(world.now(), end) << store->staged_bytes();
-    while (store->has_room(data.size(), 1)) store->append_write(kLog, ++pages * 8 * kKiB, data);
-    store->set_apply_limit(store->durable());
-    store->set_spill_limit(store->durable());
-  }
-  EXPECT_GT(world.now(), 50s);
-  machine.timing().disk = 0ms;
-  drain();
-  EXPECT_FALSE(store->slowing().is_lasting);
+TEST(StagingGrowth, IsToldOfAfterAMinuteAndUntilItStops) {
+  StagingGrowth growth;
+  Nanos now{};
+  std::uint64_t bytes = kMiB;
+  const auto run_for = [&](Nanos time, int bytes_a_second) {
+    for (const Nanos end = now + time; now < end; now += 1s)
+      growth.note(bytes += bytes_a_second, now);
+    return growth.has_lasted(now);
+  };
+  EXPECT_FALSE(run_for(55s, 100));
+  EXPECT_TRUE(run_for(10s, 100));
+  EXPECT_FALSE(growth.has_lasted(now + 20s));  // The applier stands still, which is told otherwise.
+  EXPECT_FALSE(run_for(20s, -100));
+  EXPECT_TRUE(run_for(70s, 100));
+  growth.note(0, now);
+  EXPECT_FALSE(growth.has_lasted(now));
 }
 
 TEST_F(Applying, FullDiskPausesItUntilSpaceIsFreed) {
