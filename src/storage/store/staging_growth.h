@@ -2,6 +2,8 @@
 // the lag shows nothing until the disk is full.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstdint>
 
 #include "base/units.h"
@@ -10,23 +12,26 @@ namespace tidemark::store {
 
 class StagingGrowth {
  public:
-  static constexpr Nanos kPeriod = 10s;
-  static constexpr int kPeriodsWorthTelling = 6;
-
   void note(std::uint64_t bytes, Nanos now) {
-    if (bytes != 0 && now < noted_at_ + kPeriod) return;
-    periods_ = bytes > bytes_ && is_recent(now) ? periods_ + 1 : 0;
-    bytes_ = bytes;
-    noted_at_ = now;
+    if (bytes == 0 || now >= began_at_ + 2 * kPeriod) lows_ = {};
+    if (now >= began_at_ + kPeriod) {
+      std::shift_left(lows_.begin(), lows_.end(), 1);
+      lows_.back() = bytes;
+      began_at_ = now;
+    }
+    lows_.back() = std::min(lows_.back(), bytes);
   }
-  bool has_lasted(Nanos now) const { return periods_ >= kPeriodsWorthTelling && is_recent(now); }
+  bool has_lasted(Nanos now) const {
+    return 0 < lows_[0] && lows_[0] < lows_[1] && lows_[1] < lows_[2] && lows_[2] < lows_[3] &&
+           now < began_at_ + 2 * kPeriod;
+  }
 
  private:
-  bool is_recent(Nanos now) const { return now < noted_at_ + 2 * kPeriod; }
+  static constexpr Nanos kPeriod = 20s;
 
-  std::uint64_t bytes_ = 0;
-  Nanos noted_at_ = Nanos::min();
-  int periods_ = 0;
+  // The least of each of the last periods, since each step of the drain takes a bite.
+  std::array<std::uint64_t, 4> lows_{};
+  Nanos began_at_ = Nanos::min();  // Of the last.
 };
 
 }  // namespace tidemark::store

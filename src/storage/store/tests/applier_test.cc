@@ -172,9 +172,9 @@ TEST(StagingGrowth, IsToldOfAfterAMinuteAndUntilItStops) {
   };
   EXPECT_FALSE(run_for(55s, 100));
   EXPECT_TRUE(run_for(10s, 100));
-  EXPECT_FALSE(growth.has_lasted(now + 20s));  // The applier stands still, which is told otherwise.
-  EXPECT_FALSE(run_for(20s, -100));
-  EXPECT_TRUE(run_for(70s, 100));
+  EXPECT_FALSE(growth.has_lasted(now + 40s));  // The applier stands still, which is told otherwise.
+  EXPECT_FALSE(run_for(40s, -100));
+  EXPECT_TRUE(run_for(80s, 100));
   growth.note(0, now);
   EXPECT_FALSE(growth.has_lasted(now));
 }
