@@ -453,6 +453,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [S27: a node with a full disk refuses a peer that has a new key of marks](bugs/s27-full-node-refuses-a-key.md)
 - [S30: a database that was attached still barred the rejoin](bugs/s30-attached-database-bars-the-rejoin.md)
 - [A salvage did not know an heir that was confirmed with the link down (N64)](bugs/salvage-misses-a-confirmed-heir.md)
+- [Old content was saved ahead of a replay](bugs/saved-ahead-of-a-replay.md)
 - [A flood of scattered writes took a quiet database's points (N123)](bugs/scattered-flood-takes-quiet-points.md)
 - [A second drill starts beside one that was written to](bugs/second-drill-beside-a-written-one.md)
 - [A rollback that was run twice destroyed writes, and took no undo](bugs/second-rollback-takes-no-undo.md)
