@@ -346,6 +346,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [`promote` gave a shard to the standby copy whose volume device hung](bugs/promote-picks-hung-volumes.md)
 - [After the upgrade, `attach` served half a rollback that 0.2.0 had promoted (N105)](bugs/promoted-half-rollback-of-0.2.0.md)
 - [A promoted site cannot roll back until the rejoin (N83)](bugs/promoted-site-cannot-roll-back.md)
+- [N159: a promoted site made no snapshots, points or backups](bugs/promoted-site-keeps-no-past.md)
 - [A promotion in the middle of a handover left no salvage](bugs/promotion-in-mid-handover.md)
 - [After a promotion, a damaged owner overwrote its sound second copy with marks](bugs/promotion-marks-the-second-copy.md)
 - [A second promotion on an empty etcd dropped all that the first had answered (K19)](bugs/promotion-repeats-on-an-empty-etcd.md)
@@ -415,6 +416,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [After a restore onto a new machine, the old machine still answered](bugs/replaced-host-answers.md)
 - [An old folder's replay did not set one block aside (N130)](bugs/replay-misses-a-block.md)
 - [A copy that was opened again just after a move lost its snapshots](bugs/restart-after-a-move-drops-snapshots.md)
+- [A restore waited for ever behind a handover that nobody could decide](bugs/restore-behind-an-undecided-handover.md)
 - [After a promotion by 0.1.0, `restore` took the fenced site for a silent one](bugs/restore-beside-a-fenced-site.md)
 - [`restore` blanked a database whose local copy was whole](bugs/restore-blanks-a-local-copy.md)
 - [`restore` says "the image that was promoted", and gives an older one](bugs/restore-calls-an-older-image-promoted.md)
