@@ -30,8 +30,9 @@ TEST(KnownBug, AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby) {
   for (const char* node : {"west-0", "west-1"}) cluster.hosts().start(node);
   cluster.machine("east-1").resume();
   cluster.hosts().start("east-0");
+  ASSERT_OK(cluster.read_back("east"));
   SCOPED_TRACE("the promise");
-  EXPECT_OK(cluster.read_back("east"));
+  EXPECT_OK(cluster.catch_up());
 }
 
 }  // namespace
