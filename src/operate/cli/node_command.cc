@@ -8,6 +8,7 @@
 #include "cli/client_log.h"
 #include "cli/command.h"
 #include "cli/folder_claim.h"
+#include "cli/heap_trimmer.h"
 #include "cli/twin.h"
 #include "config/load.h"
 #include "devices/desk.h"
@@ -170,10 +171,12 @@ Status run_node(const NodeOptions& options) {
   TRY(host->start());
   TRY(outcome);
 
+  HeapTrimmer heap(world.loop, world.clock);
   bool is_ready = false;
   std::unique_ptr<env::Timer> rounds = world.loop.timer([&] {
     if (!end_on_failure(disk.check_in_place())) return;
     clients.follow(**server);
+    heap.tend(clients);
     runtime.set_excuse(why_idle(*host));
     if (host->has_node()) {
       const site::Membership* membership = host->node().membership();
