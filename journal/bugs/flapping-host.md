@@ -9,4 +9,6 @@
 **Test.** `AHostWhoseNetworkFlapsHoldsNoImageBack`, a known bug's. The host loses etcd too, and goes again just as it has answered. Returns of 50 ms then kept the lag growing, to 55 s. Returns of 0.5 s ended it at 18 s.
 Nobody can say whether the first run had this cause. The cure is to answer nothing until it is mirrored, which K36 shows the price of.
 
+Cuts that are placed afterwards do not help: the test passed once with them, and then failed six seeds of eight.
+
 **Seed 90003761** of 0.2.0 was not traced.

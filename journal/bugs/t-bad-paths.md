@@ -92,9 +92,11 @@ spool, which keeps only every 32nd cut.
 
 **Cost.** While a host is over 20 ms away, the newest image stands for 1.5 s longer at each patient cut. The first version did that from 2 ms on, which `TwoImages.AHostOnASlowNetwork…` refused.
 
-**Left.** A far host that also ships over 2 s late joins only when the standby happens to wait for it. So does a late one whose requests stall for a second:
-it then declines nothing, so the others' cuts do not pause for it. `AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut` was written as this fix's test. It passed until other changes moved its timing,
-and then showed that, at a lag of 14 s. It is now a known bug's. The cure to try is for the leader itself to fail the cuts that follow a patient one.
+**A second way.** A late host whose requests stalled for a second declined nothing, so the others' cuts did not pause for it. The lag reached 14 s. Now the leader itself
+[gives no number](../decisions/placing-cuts.md) to the cuts around a patient one. `BadPaths.AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut` passes eight seeds of eight.
+It is weak evidence: it showed the bug only by its timing, and passed its own seed before this fix once it wrote instead of reading.
+
+**Left.** A far host that also ships over 2 s late joins only when the standby happens to wait for it.
 
 ## What a tester found in these fixes
 

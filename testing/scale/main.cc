@@ -75,4 +75,9 @@ int run_command(int count, char** words) {
 }  // namespace
 }  // namespace tidemark::scale
 
-int main(int count, char** words) { return tidemark::scale::run_command(count, words); }
+int main(int count, char** words) try {
+  return tidemark::scale::run_command(count, words);
+} catch (const std::exception& error) {
+  std::fprintf(stderr, "tidemark-scale: %s\n", error.what());
+  return 2;
+}

@@ -1,13 +1,8 @@
 """Open bugs of faults that look like something else to the nodes."""
 
-from expected import check_scenario, may_show, shows
+from expected import check_scenario, shows
 
 
 @shows("K47: in a site of two, a host that is over 250 ms away holds the whole image back.")
 def test_a_far_host_of_two_holds_no_image_back() -> None:
     check_scenario("AFarHostOfTwoHoldsNoImageBack")
-
-
-@may_show("N118: a far host that ships late, and whose requests stall, misses a patient cut.")
-def test_a_far_host_that_ships_late_misses_no_patient_cut() -> None:
-    check_scenario("AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut")

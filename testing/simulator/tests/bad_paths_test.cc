@@ -85,6 +85,18 @@ TEST_F(BadPaths, ABusyHostThatLosesItsPeersMissesNoPatientCut) {
   expect_the_whole_image_to_go_on(12s);
 }
 
+TEST_F(BadPaths, AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut) {
+  start({});
+  cut_off_from_its_peers(follower);
+  cluster->machine(follower).timing().background_job = {150ms, 150ms};
+  for (int write = 1; write <= 500; ++write) {
+    cluster->traffic().client("east", "s" + follower.substr(5)).write({1, 0, 48 * kKiB}, false);
+    cluster->run_for(50ms);
+    if (write % 20 != 0) continue;
+    ASSERT_LT(cluster->fresh_status("west").lag.value_or(1h) / 1s, 14) << write;
+  }
+}
+
 TEST_F(BadPaths, ALeaderThatLosesItsPeersButNotEtcd) {
   start({.east_nodes = 4, .shards = 4});
   cut_off_from_its_peers(leader);
