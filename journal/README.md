@@ -463,6 +463,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Thirteen seeds with moves that failed on 0.2.0 (N68)](bugs/seeds-from-91000001.md)
 - [Fresh seeds with moves (N68)](bugs/seeds-from-93000001.md)
 - [8,400 seeds from 95000001](bugs/seeds-from-95000001.md)
+- [`SeldomAwake` passed by the luck of its seeds](bugs/seldom-awake-by-luck.md)
 - [Set-ups that raced (N131, K71)](bugs/set-ups-that-raced.md)
 - [A dispute that was settled by the runbook left the standby wrong](bugs/settled-dispute-leaves-copies-unequal.md)
 - [One shard's folder from another group was promoted, and the good copy overwritten](bugs/shard-of-another-group-is-promoted.md)
