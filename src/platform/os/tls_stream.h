@@ -29,13 +29,14 @@ class TlsStream {
   std::optional<Nanos> arrival() const { return arrivals_.arrival(); }  // Of all read so far.
   void stop_timing_arrivals();
 
+  std::size_t packet_bytes() const { return packet_bytes_; }
   void set_packet_bytes(std::size_t most) { packet_bytes_ = most; }
   void enqueue(Bytes piece);
   std::size_t queued_bytes() const { return plain_bytes_ + unsent_.size() - sent_; }
   // Sends what is queued, or about a MiB of it. False: call again once the socket is writable.
   Result<bool> push();
-  // The same for these two, without allocating. Nothing may be queued.
-  Result<bool> write(ByteView first, ByteView second);
+  // The same for `part`, without allocating. Nothing may be queued.
+  Result<bool> write(ByteView part);
 
  private:
   static const BIO_METHOD* method();
