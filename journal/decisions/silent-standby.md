@@ -36,6 +36,7 @@ The copies whose *partner* was silent went on alone at 400, by the relay's own p
 
 - While every standby disk stalled, the source asked although all copies ran. A receipt waits until its batch is in the journal, and a batch can wait for a read.
   A copy whose batches wait now answers each cut with an empty receipt.
+  The source stops sending after a second without a true receipt, and then asked again. So a copy owes nothing for a batch that had reached it when it last spoke.
 - The first runs gave 650 ms. That build kept to [the horizon](horizon.md) on every link, which probably slowed the catching up.
 
 ## What is left

@@ -154,7 +154,8 @@ void Transmitter::encode(Draft draft) {
   const bool is_calm = allowance_.is_open() && !feed_.is_behind();
   draft.head.set_may_wait(is_calm && !draft.cut);
   draft.head.set_wants_receipt(!is_calm || !are_acks_prompt());
-  const bool wants_receipt = draft.head.wants_receipt();
+  // Only a cut is answered while the standby's disk stalls.
+  const bool wants_receipt = draft.head.wants_receipt() && draft.cut;
   const Lsn end{draft.head.after().exact().lsn()};
   const std::uint64_t reserved = draft.bytes;
   ++encoding_;
@@ -195,11 +196,15 @@ void Transmitter::send(env::Message message, InFlight batch) {
   if (batch.wants_receipt && !silence_timer_->is_set()) check_silence();
 }
 
-// An ack is no measure, as it waits for two disks.
+// An ack is no measure, as it waits for two disks. A copy that has spoken since a batch can have
+// reached it owes no further sign of life for that one.
 void Transmitter::check_silence() {
+  if (!least_round_trip_ || is_standby_full_) return;
   const auto owed =
-      std::ranges::find_if(in_flight_ | std::views::drop(received_), &InFlight::wants_receipt);
-  if (owed == in_flight_.end() || !least_round_trip_ || is_standby_full_) return;
+      std::ranges::find_if(in_flight_ | std::views::drop(received_), [&](const InFlight& batch) {
+        return batch.wants_receipt && batch.sent_at + *least_round_trip_ > heard_at_;
+      });
+  if (owed == in_flight_.end()) return;
   const Nanos patience = *least_round_trip_ * 3 / 2 + kSilenceMargin;
   const Nanos left = std::max(owed->sent_at, heard_at_) + patience - env_.clock.steady();
   silence_timer_->set(left > 0ns ? left : patience);
