@@ -7,6 +7,7 @@ namespace {
 
 constexpr Nanos kLongestWait = 2s;
 constexpr Nanos kLongestWaitOfACopy = 300ms;  // A restore ends with a checkpoint.
+constexpr Nanos kPauseInALull = 100ms;
 constexpr Nanos kRetryPause = 100ms;
 constexpr std::uint64_t kSpaceForRetry = 1 * kMiB;
 
@@ -55,8 +56,8 @@ bool Checkpointer::is_due() {
     return false;
   }
   if (!is_overdue_ && !deadline_->is_set()) {
-    const bool is_brisk = applier_.is_copying() || keeper.is_merging_in_a_lull();
-    deadline_->set(is_brisk ? kLongestWaitOfACopy : kLongestWait);
+    const Nanos usual = applier_.is_copying() ? kLongestWaitOfACopy : kLongestWait;
+    deadline_->set(keeper.is_merging_in_a_lull() ? kPauseInALull : usual);
   }
   // A quarter of an empty journal, falling to nothing as it fills.
   const std::uint64_t room = journal_.ring().capacity() - (journal_.head() - checkpoint_);
