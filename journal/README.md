@@ -32,10 +32,12 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Handing a shard over](decisions/handover.md)
 - [Asking the second mirror, and going alone](decisions/hedging.md)
 - [Drills, verify and history](decisions/history.md)
+- [A surge waits at the sources, oldest first](decisions/horizon.md)
 - [JSON and exit codes](decisions/json.md)
 - [The lab's network](decisions/lab-link.md)
 - [The layout of the tree](decisions/layout.md)
 - [The lease: an old owner answers nothing](decisions/lease.md)
+- [Linking, the allocator, and profile-guided builds](decisions/linking.md)
 - [Local copies](decisions/local-copies.md)
 - [The manual](decisions/manual.md)
 - [Block devices and targets](decisions/map.md)
@@ -52,7 +54,9 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [One unpacking, sync and ack for each cut](decisions/one-sync-a-cut.md)
 - [Writing volumes back at a steady pace](decisions/paced-writeback.md)
 - [Pacing: a busy link, a short queue, the oldest cycle first](decisions/pacing.md)
+- [The period of cuts](decisions/period-of-cuts.md)
 - [Placement, and racks](decisions/placement.md)
+- [Cuts that are placed afterwards](decisions/placing-cuts.md)
 - [Problem codes](decisions/problem-codes.md)
 - [What "promotable" must know](decisions/promotable.md)
 - [Deciding a promotion once](decisions/promotion.md)
@@ -66,9 +70,11 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Rolling one database back](decisions/rollback.md)
 - [Second copies after a promotion](decisions/second-copies-after-promotion.md)
 - [The second copy at the target](decisions/second-copy.md)
+- [A write's way through its own host](decisions/serving.md)
 - [Set-up and packaging](decisions/setup.md)
 - [A shard's life, and the judge of its disk](decisions/shard-states.md)
 - [Shipping, the backlog's place, and commit](decisions/shipping.md)
+- [Leaving a standby copy that has gone silent](decisions/silent-standby.md)
 - [The simulator does what operators do](decisions/simulated-operators.md)
 - [Checking every cut in a simulated group](decisions/simulator.md)
 - [What gives way on a full disk](decisions/snapshots-on-a-full-disk.md)
@@ -80,9 +86,11 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Keeping cuts going without a source node](decisions/takeover.md)
 - [Transport: filling a long link from the loop that also serves NBD](decisions/transport.md)
 - [Two images](decisions/two-images.md)
+- [Three nodes vote on who owns a shard](decisions/votes.md)
 - [Who gives the site-wide answer](decisions/watch.md)
 - [A way back that destroys nothing](decisions/way-back.md)
 - [Who may write when a name has two users](decisions/who-may-write.md)
+- [Background work and a full machine](decisions/yielding.md)
 
 ## Measurements
 
@@ -102,6 +110,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [2,350 seeds from 99000001](measurements/seeds-from-99000001.md)
 - [The customer's sixty hosts, on separate machines](measurements/sixty-machines.md)
 - [The system tests under slow syncs](measurements/slow-syncs.md)
+- [Where the time goes, on sixty hosts](measurements/where-the-time-goes.md)
 - [The cost of a write](measurements/write-path.md)
 
 ## Reviews
@@ -291,6 +300,8 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N146: moving both standby copies in turn ended the history, unsaid](bugs/moving-copies-ends-the-history.md)
 - [A link that drops large packets passes for a backlog now and then](bugs/mtu-black-hole-passes-for-a-backlog.md)
 - [N1: an adopted namesake on a host that missed the removal](bugs/n01-namesake-after-a-missed-removal.md)
+- [N164: slow commits fell ever further behind the cuts](bugs/n164-commits-fall-behind.md)
+- [N165: slow disks left etcd without a leader](bugs/n165-slow-etcd-disks.md)
 - [N23: losing the first rack silenced the site's alerts](bugs/n23-one-rack-silences-alerts.md)
 - [N24: a dead source's databases were not called down](bugs/n24-dead-source-looks-served.md)
 - [N25: a database on two hosts was started on both](bugs/n25-split-database-on-both-hosts.md)
@@ -320,6 +331,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [One bad block ends a shard's salvage](bugs/one-bad-block-ends-the-salvage.md)
 - [One fault in the file of mark keys lost keys, and brought the public one](bugs/one-file-of-mark-keys.md)
 - [Open bugs, worst first](bugs/open.md)
+- [N183: the oracle blamed a local copy that held the promoted cut](bugs/oracle-forgot-an-unread-start.md)
 - [U2 and U3: a shutdown stranded a mount, and one waiting shard kept every database down](bugs/order-of-the-units.md)
 - [A link outage was blamed on a source's full or hung disk](bugs/outage-blamed-on-a-disk.md)
 - [A shard was left behind 80 ms after the link returned](bugs/outage-counted-against-a-shard.md)
@@ -334,6 +346,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [`promote` gave a shard to the standby copy whose volume device hung](bugs/promote-picks-hung-volumes.md)
 - [After the upgrade, `attach` served half a rollback that 0.2.0 had promoted (N105)](bugs/promoted-half-rollback-of-0.2.0.md)
 - [A promoted site cannot roll back until the rejoin (N83)](bugs/promoted-site-cannot-roll-back.md)
+- [N159: a promoted site made no snapshots, points or backups](bugs/promoted-site-keeps-no-past.md)
 - [A promotion in the middle of a handover left no salvage](bugs/promotion-in-mid-handover.md)
 - [After a promotion, a damaged owner overwrote its sound second copy with marks](bugs/promotion-marks-the-second-copy.md)
 - [A second promotion on an empty etcd dropped all that the first had answered (K19)](bugs/promotion-repeats-on-an-empty-etcd.md)
@@ -403,6 +416,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [After a restore onto a new machine, the old machine still answered](bugs/replaced-host-answers.md)
 - [An old folder's replay did not set one block aside (N130)](bugs/replay-misses-a-block.md)
 - [A copy that was opened again just after a move lost its snapshots](bugs/restart-after-a-move-drops-snapshots.md)
+- [A restore waited for ever behind a handover that nobody could decide](bugs/restore-behind-an-undecided-handover.md)
 - [After a promotion by 0.1.0, `restore` took the fenced site for a silent one](bugs/restore-beside-a-fenced-site.md)
 - [`restore` blanked a database whose local copy was whole](bugs/restore-blanks-a-local-copy.md)
 - [`restore` says "the image that was promoted", and gives an older one](bugs/restore-calls-an-older-image-promoted.md)
@@ -441,6 +455,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [S27: a node with a full disk refuses a peer that has a new key of marks](bugs/s27-full-node-refuses-a-key.md)
 - [S30: a database that was attached still barred the rejoin](bugs/s30-attached-database-bars-the-rejoin.md)
 - [A salvage did not know an heir that was confirmed with the link down (N64)](bugs/salvage-misses-a-confirmed-heir.md)
+- [Old content was saved ahead of a replay](bugs/saved-ahead-of-a-replay.md)
 - [A flood of scattered writes took a quiet database's points (N123)](bugs/scattered-flood-takes-quiet-points.md)
 - [A second drill starts beside one that was written to](bugs/second-drill-beside-a-written-one.md)
 - [A rollback that was run twice destroyed writes, and took no undo](bugs/second-rollback-takes-no-undo.md)
@@ -448,6 +463,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Thirteen seeds with moves that failed on 0.2.0 (N68)](bugs/seeds-from-91000001.md)
 - [Fresh seeds with moves (N68)](bugs/seeds-from-93000001.md)
 - [8,400 seeds from 95000001](bugs/seeds-from-95000001.md)
+- [`SeldomAwake` passed by the luck of its seeds](bugs/seldom-awake-by-luck.md)
 - [Set-ups that raced (N131, K71)](bugs/set-ups-that-raced.md)
 - [A dispute that was settled by the runbook left the standby wrong](bugs/settled-dispute-leaves-copies-unequal.md)
 - [One shard's folder from another group was promoted, and the good copy overwritten](bugs/shard-of-another-group-is-promoted.md)
@@ -455,7 +471,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [W42 and S31: the seeds that failed in a sweep of 20,000](bugs/simulated-seeds.md)
 - [A reload committed cuts on one standby copy](bugs/slow-catch-up-of-small-writes.md)
 - [On a slow disk, a drill of a kept point ended as it began](bugs/slow-disk-ends-a-drill-of-a-point.md)
-- [A site that is slow all over keeps no leader (N136)](bugs/slow-site-keeps-no-leader.md)
+- [A site that is slow all over kept no leader (N136)](bugs/slow-site-keeps-no-leader.md)
 - [A smaller adopted volume under a removed one's name stopped both standby copies](bugs/smaller-volume-of-a-removed-name.md)
 - [A snapshot could not be made just after a pause of the commits](bugs/snapshot-held-behind.md)
 - [N145: `snapshot create` deleted a snapshot of the same name](bugs/snapshot-replaced-after-a-removal.md)
@@ -545,6 +561,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [W37: a blank volume in a copied folder of 0.1.0 counted as lost](bugs/w37-copied-blank-volume.md)
 - [W40: data that looks like a mark](bugs/w40-data-like-a-mark.md)
 - [W43: `restore` offered to lose writes that neighbours had saved](bugs/w43-restore-gives-up-saved-writes.md)
+- [N182: a node's wait for another clock was counted as lag](bugs/wait-for-a-clock-counted-as-lag.md)
 - [Writes wait though part of the site runs (K36, K37)](bugs/waits-that-the-site-cannot-end.md)
 - [`status --watch` judged the other site by a look one interval old](bugs/watch-looks-too-early.md)
 - [Three places where a version of a block was dropped (K28)](bugs/what-marks-and-comparisons-dropped.md)

@@ -31,10 +31,12 @@ NEEDS = {
         "tests/replication/test_bench.py",
         "tests/replication/test_chaos.py",
         "tests/replication/test_clocks.py",
+        "tests/replication/test_silent_standby.py",
         "tests/replication/test_write_costs.py",
         "tests/upgrade/test_released.py::test_a_group_that_restarts_together",
     ),
     "real_disk": (
+        "tests/disks/test_applying.py",
         "tests/project/test_lab.py::test_power_cut",
         "tests/replication/test_bench.py",
         "tests/replication/test_durability.py",

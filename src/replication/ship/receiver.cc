@@ -135,6 +135,12 @@ Status Receiver::take(proto::Batch head, Bytes body) {
   if (arrived_bytes_ > kMaxArrivedBytes || arrived_.size() >= kMaxArrivedBatches) {
     return fail("the source sent far more than was acknowledged");
   }
+  if (head.wants_receipt() && head.after().has_cut() && appended_ + gathered_ < arrived_count_) {
+    // Earlier batches wait, perhaps for the disk. This names none, and shows that the copy runs.
+    proto::ToSource sign_of_life;
+    sign_of_life.set_receipt(0);
+    events_.send(wire::pack(sign_of_life));
+  }
   ++arrived_count_;
   ++gathered_;
   gathered_bytes_ += pieces->data_bytes;
@@ -170,6 +176,7 @@ void Receiver::on_inbox_change() {
     }
     unpack_more();
   } while (!unpacked_.empty() && inbox_.has_room(unpacked_.front().pieces));
+  if (arrived_.empty() && unpacking_ == 0 && unpacked_.empty()) resolver_.note_all_stored();
   answer_in_turn();
   if (receipt.has_receipt()) events_.send(wire::pack(receipt));
   acknowledge();

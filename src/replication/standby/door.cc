@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "base/rules.h"
+#include "group/companions.h"
 #include "group/placement.h"
 #include "ship/voucher.h"
 #include "wire/owners.h"
@@ -16,6 +17,7 @@ using Sender = Replica::Sender;
 
 // Several cuts, and less than the owner's own site takes to give it up.
 constexpr Nanos kOwnersSilence = 200ms;
+constexpr Nanos kPartnersSilence = 50ms;  // One that has relayed within this needs no knock.
 
 }  // namespace
 
@@ -126,7 +128,7 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
     return pass_on(std::move(message), std::move(body));
   }
   if (!message.has_hello()) return;  // The rest of a stream that was refused.
-  if (message.hello().only_asks()) return say_if_current(caller, message.hello());
+  if (message.hello().only_asks()) return answer_question(caller, message.hello());
   const auto replica = admit(caller, message.hello());
   if (!replica) return refuse(caller, replica.error(), message.hello().layout());
   hang_up();
@@ -213,13 +215,13 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
   const Sender kind = kind_of(caller, hello);
   if (kind == Sender::kStandIn) TRY(check_stand_in(caller, hello, **replica));
   if (kind == Sender::kSecondCopy) TRY(check_second_copy(**replica));
-  // Only the config says that cuts which lack such a shard do not protect its databases.
-  for (const std::string& shard : hello.kin()) {
-    if (config_.shards.contains(shard)) continue;
-    return std::unexpected(Error{
-        fmt::format("this copy's config lacks shard {}, which has a part of one of its databases",
-                    shard),
-        EAGAIN});
+  // Only the config says that cuts which lack another shard do not protect such a database.
+  const std::vector<std::string> shared = group::shared_volumes_of(config_, shard_);
+  for (const std::string& volume : hello.kin()) {
+    if (std::ranges::binary_search(shared, volume)) continue;
+    return std::unexpected(Error{fmt::format("this copy's config lacks a part of database {}",
+                                             volume.substr(0, volume.find('/'))),
+                                 EAGAIN});
   }
   if (hello.has_layout() && !is_partner(caller)) TRY(events_.take_layout(hello.layout()));
   return replica;
@@ -232,12 +234,28 @@ bool Door::vouches_for_image() const {
   return has_had_sender_ && replica.error().code == EAGAIN;
 }
 
-void Door::say_if_current(wire::CallerId caller, const ship::proto::Hello& hello) {
+void Door::answer_question(wire::CallerId caller, const ship::proto::Hello& hello) {
+  const std::uint64_t epoch = hello.epoch().number();
+  auto misses_partner = [this] {
+    return sender_ && sender_kind_ == Sender::kPartner &&
+           env_.clock.steady() - heard_at_ >= kPartnersSilence;
+  };
+  if (!hello.is_other_copy_sick() || !misses_partner() || knock_) {
+    return say_if_current(caller, epoch, false);
+  }
+  knock_.emplace(env_, callers_.peer(*sender_).name, shard_.name, [=, this](bool is_silent) {
+    knock_.reset();
+    say_if_current(caller, epoch, is_silent && misses_partner());
+  });
+}
+
+void Door::say_if_current(wire::CallerId caller, std::uint64_t epoch, bool is_partner_silent) {
   ship::proto::ToSource message;
   ship::proto::Refusal& answer = *message.mutable_refusal();
+  answer.set_is_brief(is_partner_silent);
   if (const auto replica = events_.replica(); replica && vouches_for_image()) {
     const ship::proto::Progress& held = (*replica)->inbox().durable();
-    if (held.epoch() == hello.epoch().number() && ship::is_exact(held) && !(*replica)->is_sick()) {
+    if (held.epoch() == epoch && ship::is_exact(held) && !(*replica)->is_sick()) {
       answer.set_current_at(held.exact().lsn());
     }
   }

@@ -85,6 +85,18 @@ TEST_F(BadPaths, ABusyHostThatLosesItsPeersMissesNoPatientCut) {
   expect_the_whole_image_to_go_on(12s);
 }
 
+TEST_F(BadPaths, AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut) {
+  start({});
+  cut_off_from_its_peers(follower);
+  cluster->machine(follower).timing().background_job = {150ms, 150ms};
+  for (int write = 1; write <= 500; ++write) {
+    cluster->traffic().client("east", "s" + follower.substr(5)).write({1, 0, 48 * kKiB}, false);
+    cluster->run_for(50ms);
+    if (write % 20 != 0) continue;
+    ASSERT_LT(cluster->fresh_status("west").lag.value_or(1h) / 1s, 14) << write;
+  }
+}
+
 TEST_F(BadPaths, ALeaderThatLosesItsPeersButNotEtcd) {
   start({.east_nodes = 4, .shards = 4});
   cut_off_from_its_peers(leader);
@@ -126,6 +138,15 @@ TEST_F(BadPaths, ReadsOfAnsweredDataCostNoCutInASiteThatIsSlowAllOver) {
     cluster->run_for(8ms);
   }
   EXPECT_LT(cluster->fresh_status("west").lag.value_or(1h), 30s);
+}
+
+// a-slow-site-keeps-its-leader
+TEST_F(BadPaths, ASiteThatIsSlowAllOverKeepsALeader) {
+  start({.mirrors = config::Mirrors::kOff});
+  cluster->network().inside_sites().delay = {38ms, 42ms};
+  cluster->world().etcd("east").faults().latency = {38ms, 42ms};
+  for (const std::string& node : cluster->config().nodes_of("east")) keep_busy(node);
+  expect_the_whole_image_to_go_on(30s);
 }
 
 TEST_F(BadPaths, CutsTakeTheShortWayAgainOnceItIsBack) {

@@ -1,3 +1,4 @@
+#include "store/staging_growth.h"
 #include "store/tests/rig.h"
 
 namespace tidemark::store {
@@ -118,6 +119,64 @@ TEST_F(Applying, ObserverSeesStagedExtentsWhenTheyJoinTheImage) {
   EXPECT_TRUE(sync_mark->overwritten.empty());
   drain();
   EXPECT_TRUE(sync_mark->overwritten == std::vector{old});
+}
+
+// show-late-observers-the-image
+TEST(ApplyingAhead, ObserverSeesTheOldContentOfEachBatch) {
+  Rig rig;
+  rig.options.journal_size = 32 * kMiB;
+  rig.restart();
+  const auto onlooker = std::make_shared<Onlooker>();
+  rig.store->add_observer(onlooker, {});
+  constexpr std::uint64_t kPieces = 9;  // More than a batch.
+  std::vector<Bytes> versions(kPieces, Bytes(kMaxRecordPayload, '\0'));
+  for (std::uint64_t piece = 0; piece < 10 * kPieces; ++piece) {
+    rig.write(kLog, piece % kPieces * 2 * kMaxRecordPayload,
+              versions.emplace_back(pattern(piece, kMaxRecordPayload)));
+  }
+  rig.store->set_apply_limit(rig.sync());
+  ASSERT_TRUE(
+      rig.wait_until([&] { return rig.store->scheduled() - rig.store->applied() > 4 * kMiB; }));
+  rig.drain();
+  versions.resize(versions.size() - kPieces);
+  EXPECT_TRUE(onlooker->overwritten == versions);
+}
+
+// staging-always-drains
+TEST_F(Applying, StagingDrainsThoughRecordsNeverStopRushingIn) {
+  machine.timing().disk = 2ms;
+  const Bytes data = pattern(1, 100 * kKiB);
+  bool has_staged = false;
+  for (const Nanos end = world.now() + 5s; world.now() < end;) {
+    while (store->has_room(data.size(), 1)) store->append_write(kLog, 0, data);
+    store->set_apply_limit(store->durable());
+    store->set_spill_limit(store->durable());
+    if (!has_staged && store->staged_bytes() != 0 && store->has_room(1, 1)) {
+      store->append_write(kData, 0, "x");
+      has_staged = true;
+    }
+    world.run_for(200us);
+  }
+  ASSERT_TRUE(has_staged);
+  EXPECT_EQ(read_file("/shard/volumes/data", 0, 1), "x");
+}
+
+TEST(StagingGrowth, IsToldOfAfterAMinuteAndUntilItStops) {
+  StagingGrowth growth;
+  Nanos now{};
+  std::uint64_t bytes = kMiB;
+  const auto run_for = [&](Nanos time, int bytes_a_second) {
+    for (const Nanos end = now + time; now < end; now += 1s)
+      growth.note(bytes += bytes_a_second, now);
+    return growth.has_lasted(now);
+  };
+  EXPECT_FALSE(run_for(55s, 100));
+  EXPECT_TRUE(run_for(10s, 100));
+  EXPECT_FALSE(growth.has_lasted(now + 40s));  // The applier stands still, which is told otherwise.
+  EXPECT_FALSE(run_for(40s, -100));
+  EXPECT_TRUE(run_for(80s, 100));
+  growth.note(0, now);
+  EXPECT_FALSE(growth.has_lasted(now));
 }
 
 TEST_F(Applying, FullDiskPausesItUntilSpaceIsFreed) {
