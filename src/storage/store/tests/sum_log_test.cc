@@ -65,7 +65,7 @@ class SumLogTest : public testing::Test, public Scattered {
 };
 
 TEST_F(SumLogTest, ScatteredWritesHardlyTouchTheTree) {
-  EXPECT_LT(disk.peek(kFolder + "2")->bytes_used(), 100 * 2 * kBlockBytes);
+  EXPECT_LT(disk.peek(kFolder + "2")->bytes_used(), 200 * kBlockBytes);
 }
 
 // sync-the-log-of-checksums
@@ -161,7 +161,7 @@ TEST_F(SumLogTest, MemoryAndFilesStayBounded) {
     ASSERT_LE(logged(), kBound + 256);
   }
   EXPECT_TRUE(store->slowing().has_full_log);
-  EXPECT_LT(disk.peek(logs('a')[0])->size(), 3 * 16 * kBound);
+  EXPECT_LT(disk.peek(logs('a')[0])->size(), 48 * kBound);
   cut_power();
   restart();
   expect_all();
