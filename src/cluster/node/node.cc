@@ -268,6 +268,7 @@ source::SourceSite& Node::source() {
   if (!source_) {
     source_.emplace(loose_.within(env_), config_, self_, keeper_, record(),
                     [this](const wire::SiteRecord& news) { membership_->learn(news); });
+    source_->station().watch_leader([this] { membership_->suspect_leader(); });
     if (ordered_epoch_ == record().epoch().number()) source_->confirmation().note_promotion();
     on_leader();
   }

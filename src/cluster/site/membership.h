@@ -46,6 +46,7 @@ class Membership {
   // Learns etcd's record, if etcd answers, without waiting for a leader.
   void consult_etcd(Callback<> done);
   void offers_changed();
+  void suspect_leader() { election_.suspect_leader(); }
   void resign() { election_.resign(); }
   void leave(Callback<> done) { election_.leave(std::move(done)); }
   // Takes a shard out of the site's cuts, if this node leads.

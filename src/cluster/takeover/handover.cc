@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::uint32_t kMostUnaskedInARow = 2;  // There and back.
 constexpr Nanos kRest = 10min;                   // It ends a row.
+constexpr Nanos kShortestSilence = 1s;           // A crowded machine pauses for less.
 
 std::uint32_t unasked_in_a_row(const wire::Owner& owner, Nanos wall_time) {
   const std::int64_t now = wall_time / 1s;
@@ -93,6 +94,11 @@ std::string why_handovers_rest(const wire::Owner& owner, Nanos wall_time) {
     return "";
   }
   return fmt::format("it was handed over and back less than {} minutes ago", kRest / 1min);
+}
+
+Nanos longest_silence(std::optional<Nanos> move_after) {
+  if (!move_after || !rule_holds("seal-in-time-for-the-handover")) return Nanos::max();
+  return std::max(kShortestSilence, *move_after - mirror::kLeaseOutwait);
 }
 
 // An owner that seals its own shard has stopped answering by then.

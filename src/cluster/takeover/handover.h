@@ -3,7 +3,7 @@
 //   the seal is of                     | it is handed over
 //   -----------------------------------|---------------------------------------------------
 //   a move                             | at once
-//   a takeover, a crash or a hung disk | after `move_after`, or on an order
+//   a takeover, a crash or a hung disk | `move_after` from its last sign of life, or on an order
 //   a planned stop                     | only on an order
 //   an heir that has not unsealed      | back again, after `move_after` or on an order
 //
@@ -42,6 +42,10 @@ std::string obstacle_to_handover(const mirror::ShardKey& seal, const Estate& est
 std::string why_not_unasked(const mirror::ShardKey& seal, std::optional<Nanos> move_after,
                             Nanos wall_time);
 std::string why_handovers_rest(const wire::Owner& owner, Nanos wall_time);  // One of those.
+
+// How long a silent owner is given before it is sealed, so that the lease has run out when the
+// handover is due. No limit if there is none: its neighbours' channels then decide.
+Nanos longest_silence(std::optional<Nanos> move_after);
 
 // For how long after `seal` was first seen its owner may still answer reads.
 Nanos lease_after(const mirror::ShardKey& seal);

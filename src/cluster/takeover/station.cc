@@ -20,8 +20,9 @@ Station::Station(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, std::
           {[this] { on_change(); }, [this](const std::string& shard,
                                            const mirror::ShardKey& key) { note_key(shard, key); }}),
       leader_(env, mirror::kTakeoverLeaderService, mirror::kChannel,
-              {[this] { leader_.send(wire::pack(report_)); }, [](const env::Message&) {}}) {
+              {[this] { send_report(); }, [this](const env::Message&) { answer_probe(); }}) {
   report_.set_version(mirror::kVersion);
+  report_.set_answers_probes(true);
   on_change();
 }
 
@@ -37,6 +38,7 @@ void Station::set_leader(const std::string& leader) {
   if (leader != node_) {
     takeover_leader_.reset();
   } else if (!takeover_leader_) {
+    note_silences();
     takeover_leader_ = std::make_unique<TakeoverLeader>(
         env_, cuts_, pacing_, group_, report_, std::bind_front(&Station::note_owner, this));
   }
@@ -85,7 +87,40 @@ void Station::on_change() {
   const std::vector<std::uint64_t> orphans = keeper_.orphans();
   report_.mutable_orphans()->Assign(orphans.begin(), orphans.end());
   report_.mutable_present()->Assign(present_.begin(), present_.end());
+  send_report();
+  leader_timer_->set(0ns);
+}
+
+void Station::send_report() {
+  note_silences();
   takeover_leader_ ? takeover_leader_->on_reports() : leader_.send(wire::pack(report_));
+}
+
+void Station::note_silences() {
+  report_.clear_silent_for_ns();
+  for (const mirror::TailKeeper::Silence& silence : keeper_.silences()) {
+    (*report_.mutable_silent_for_ns())[silence.tail] = silence.lasted.count();
+  }
+}
+
+void Station::answer_probe() {
+  mirror::proto::Report answer;
+  answer.set_version(mirror::kVersion);
+  answer.set_is_answer(true);
+  leader_.send(wire::pack(answer));
+}
+
+void Station::check_leader() {
+  const Nanos limit = longest_silence(group_.move_after);
+  if (!on_silent_leader_ || limit >= mirror::kChannel.silence_limit) return;
+  for (const mirror::TailKeeper::Silence& silence : keeper_.silences()) {
+    const auto shard = group_.shards.find(silence.shard);
+    if (silence.has_hung_up || shard == group_.shards.end() ||
+        shard->second.owner != leader_.node() || shard->second.local_copy.empty()) {
+      continue;
+    }
+    silence.lasted >= limit ? on_silent_leader_() : leader_timer_->set(limit - silence.lasted);
+  }
 }
 
 std::vector<AbsentShard> Station::absent_shards() const {

@@ -17,6 +17,8 @@ class Station {
           const std::string& data_dir, Group group, Callback<wire::Epoch> on_move);
 
   void set_leader(const std::string& leader);
+  // Tells of a leader whose own shard is due to be sealed, which only its successor can do.
+  void watch_leader(Callback<> on_silent) { on_silent_leader_ = std::move(on_silent); }
   // Whether this node answers for `shard`. Set it before the shard joins the cuts, and clear it
   // only after the shard has left them.
   void set_present(const std::string& shard, bool is_present);
@@ -40,6 +42,10 @@ class Station {
 
  private:
   void on_change();
+  void send_report();
+  void note_silences();
+  void answer_probe();
+  void check_leader();
   void note_owner(const std::string& shard, const mirror::ShardKey& shard_key);
 
   env::Env env_;
@@ -48,6 +54,8 @@ class Station {
   std::string node_;
   Group group_;
   Callback<wire::Epoch> on_move_;
+  Callback<> on_silent_leader_;
+  std::unique_ptr<env::Timer> leader_timer_ = env_.loop.timer([this] { check_leader(); });
   Nanos trusted_until_ = Nanos::min();
   std::set<std::string> present_;
   std::set<std::string> lost_;

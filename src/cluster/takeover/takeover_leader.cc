@@ -37,14 +37,19 @@ TakeoverLeader::TakeoverLeader(env::Env env, cut::Cuts& cuts, bandwidth::Client&
                 },
                 [this](wire::CallerId caller) {
                   reports_.erase(caller);
-                  on_reports();
+                  gather_reports(false);
                 }}) {
   for (const auto& [shard, configured] : group.shards) cases_[shard];
-  on_reports();
+  own_at_ = env_.clock.steady();
+  gather_reports(false);
 }
 
 // Most reports bring only a new serial, which needs no pass over every shard.
 void TakeoverLeader::on_report(wire::CallerId caller, mirror::proto::Report report) {
+  if (report.is_answer()) {
+    if (reports_.contains(caller)) reports_.at(caller).probed_at.reset();
+    return;
+  }
   // After a power cut the node's old channel lingers, and would keep its shards present.
   bool replaces = false;
   if (!reports_.contains(caller)) {
@@ -54,21 +59,34 @@ void TakeoverLeader::on_report(wire::CallerId caller, mirror::proto::Report repo
     replaces = old != reports_.end();
     if (replaces) callers_.drop(reports_.extract(old).key());
   }
-  mirror::proto::Report& known = reports_[caller];
+  mirror::proto::Report& known = reports_[caller].report;
   const bool is_same = !replaces && std::ranges::equal(known.present(), report.present()) &&
-                       std::ranges::equal(known.orphans(), report.orphans());
-  known = std::move(report);
-  is_same ? look_soon() : on_reports();
+                       std::ranges::equal(known.orphans(), report.orphans()) &&
+                       known.silent_for_ns().empty() && report.silent_for_ns().empty();
+  reports_[caller] = {std::move(report), env_.clock.steady()};
+  is_same ? look_soon() : gather_reports(!replaces);
 }
 
 void TakeoverLeader::on_reports() {
+  own_at_ = env_.clock.steady();
+  gather_reports(true);
+}
+
+void TakeoverLeader::gather_reports(bool is_said) {
   std::set<std::string_view> present(own_.present().begin(), own_.present().end());
   orphans_ = {own_.orphans().begin(), own_.orphans().end()};
-  for (const auto& [caller, report] : reports_) {
+  silent_since_.clear();
+  note_silences(own_, own_at_);
+  for (const auto& [caller, heard] : reports_) {
+    const mirror::proto::Report& report = heard.report;
+    note_silences(report, heard.at);
     present.insert(report.present().begin(), report.present().end());
     orphans_.insert(report.orphans().begin(), report.orphans().end());
   }
   for (auto& [shard, state] : cases_) {
+    if (is_said && present.contains(shard) == state.absent_since.has_value()) {
+      state.reported_at = env_.clock.steady();
+    }
     if (!present.contains(shard)) {
       if (state.absent_since) continue;
       state.absent_since = env_.clock.steady();
@@ -109,7 +127,7 @@ void TakeoverLeader::look() {
     }
   };
   note_serials(own_);
-  for (const auto& [caller, report] : reports_) note_serials(report);
+  for (const auto& [caller, heard] : reports_) note_serials(heard.report);
 
   is_looking_ = true;
   has_news_ = false;
@@ -144,6 +162,7 @@ void TakeoverLeader::on_keys(std::map<std::string, env::Entry> entries) {
     if (state.absent_since) act(shard, state);
   }
   hand_over();
+  if (!probe_timer_->is_set()) probe_the_silent();
 }
 
 void TakeoverLeader::act(const std::string& shard, Case& absent) {
@@ -156,7 +175,8 @@ void TakeoverLeader::act(const std::string& shard, Case& absent) {
       shard_key.tails(), [this](const auto& tail) { return orphans_.contains(tail.id()); });
   const int needed = rule_holds("no-tail-is-lost") ? shard_key.tails_size() : 1;
 
-  if (shard_key.state() == mirror::ShardKey::MIRRORED && orphaned >= needed) {
+  if (shard_key.state() == mirror::ShardKey::MIRRORED &&
+      (orphaned >= needed || is_silent_for_too_long(absent))) {
     shard_key.set_state(mirror::ShardKey::TAKING_OVER);
     write(shard, absent, shard_key);
   } else if (shard_key.state() == mirror::ShardKey::TAKING_OVER) {

@@ -57,6 +57,7 @@ class TakeoverLeader {
   struct Case {
     mirror::KeyState key;
     std::optional<Nanos> absent_since;
+    Nanos reported_at = Nanos::min();  // When a node last began or ceased to answer for it.
     Nanos key_since{};
     Nanos ordered_until = Nanos::min();
     std::uint64_t highest_serial = 0;
@@ -68,7 +69,14 @@ class TakeoverLeader {
     std::unique_ptr<StandIn> stand_in;
   };
 
+  struct Heard {
+    mirror::proto::Report report;
+    Nanos at{};
+    std::optional<Nanos> probed_at;  // And it has not answered.
+  };
+
   void on_report(wire::CallerId caller, mirror::proto::Report report);
+  void gather_reports(bool is_said);  // Or else a node has gone without a word.
   void look_soon();
   void look();
   void on_keys(std::map<std::string, env::Entry> entries);
@@ -79,7 +87,14 @@ class TakeoverLeader {
   std::string obstacle_of(const std::string& shard, const Case& absent) const;
   const wire::Owner& owner_of(const std::string& shard) const;
 
-  // --- In warden_handovers.cc
+  // --- In takeover_leader_silence.cc
+  void note_silences(const mirror::proto::Report& report, Nanos heard_at);
+  std::optional<Nanos> silent_since(const Case& state) const;  // To all of its neighbours.
+  bool is_silent_for_too_long(const Case& state) const;
+  Nanos last_sign_of(const Case& absent) const;
+  void probe_the_silent();
+
+  // --- In takeover_leader_handovers.cc
   void hand_over();
   bool is_asked_for(const Case& absent) const;
   bool is_due(const Case& absent) const;
@@ -94,8 +109,11 @@ class TakeoverLeader {
   const Group& group_;
   const mirror::proto::Report& own_;
   Callback<const std::string&, const mirror::ShardKey&> on_key_;
-  std::map<wire::CallerId, mirror::proto::Report> reports_;
+  std::map<wire::CallerId, Heard> reports_;
+  Nanos own_at_{};
   std::set<std::uint64_t> orphans_;
+  std::map<std::uint64_t, Nanos> silent_since_;  // By tail.
+  Nanos probes_seen_at_{};
   std::map<std::string, Case> cases_;  // One for each shard.
   bool is_looking_ = false;
   bool has_news_ = false;
@@ -105,6 +123,7 @@ class TakeoverLeader {
   std::string etcd_problem_;
   std::unique_ptr<env::Timer> timer_;
   std::unique_ptr<env::Timer> handover_timer_ = env_.loop.timer([this] { hand_over(); });
+  std::unique_ptr<env::Timer> probe_timer_ = env_.loop.timer([this] { probe_the_silent(); });
   wire::Callers<mirror::proto::Report> callers_;
   Lifetime lifetime_;
 };

@@ -15,7 +15,7 @@ std::optional<Nanos> TakeoverLeader::due_in(const Case& absent) const {
   if (!why_not_unasked(key, group_.move_after, env_.clock.wall()).empty()) return std::nullopt;
   const Nanos due_at = key.state() == mirror::ShardKey::HANDING_OVER
                            ? absent.key_since + std::max(*group_.move_after, kLongestMove)
-                           : *absent.absent_since + *group_.move_after;
+                           : last_sign_of(absent) + *group_.move_after;
   return std::max(due_at - env_.clock.steady(), 0ns);
 }
 

@@ -7,7 +7,9 @@ namespace {
 
 constexpr std::uint64_t kWindowBytes = 768 * kKiB;  // Keeps each turn of the loop short.
 constexpr std::uint64_t kRecentBytes = 24 * kMiB;   // The journal keeps more than this in memory.
-constexpr Nanos kPingInterval = 1s;  // Also trims the tail of a shard that has gone idle.
+// From an answer to the next tick after this. It shows that an idle shard lives, and trims its tail.
+constexpr Nanos kPingInterval = 150ms;
+constexpr Nanos kLeastLeaseLeft = 1s;
 // Another neighbour costs little, and until there is one a takeover would need this silent one.
 constexpr int kMostUnansweredTicks = 6;
 
@@ -147,7 +149,7 @@ void Link::tick() {
   if (is_owed_answer) ++unanswered_ticks_;
   if (!is_open() || awaits_pong_) return;
   // A suspend, or a stall before the answer was read, has used up some of the lease.
-  const bool is_lease_ending = leased_until_ < env_.clock.boot() + kPingInterval;
+  const bool is_lease_ending = leased_until_ < env_.clock.boot() + kLeastLeaseLeft;
   if (is_lease_ending || env_.clock.steady() >= next_ping_) ping();
 }
 

@@ -28,6 +28,7 @@ constexpr std::uint64_t kMostFenceMarginBytes = 16 * kMiB;
 constexpr std::uint64_t kPartBytes = 256 * kKiB;
 constexpr Nanos kSweepInterval = 1s;
 constexpr Nanos kLoadInterval = 100ms;
+constexpr Nanos kShortestSilence = 450ms;
 constexpr Nanos kKeepingUpMemory = 500ms;
 constexpr std::uint64_t kPulsesPerSpaceCheck = 5;
 constexpr std::size_t kMostReleased = 4096;  // Past it, the oldest counts as lost.
@@ -153,6 +154,29 @@ std::vector<std::uint64_t> TailKeeper::orphans() const {
   return ids;
 }
 
+std::vector<TailKeeper::Silence> TailKeeper::silences() const {
+  std::vector<Silence> all;
+  for (const auto& [id, kept] : tails_) {
+    if (!kept.heard_at || (kept.writer && !kept.is_silent)) continue;
+    all.push_back(
+        {id, kept.tail->newest().shard(), pulse_.running_time() - *kept.heard_at, !kept.writer});
+  }
+  return all;
+}
+
+// A starved keeper cannot tell whose silence it is.
+void TailKeeper::watch_writers() {
+  bool has_news = false;
+  for (auto& [id, kept] : tails_) {
+    if (!kept.writer || !kept.heard_at) continue;
+    pulse_.keep_going();
+    const bool is_silent = pulse_.running_time() - *kept.heard_at >= kShortestSilence &&
+                           !pulse_.is_starved();
+    has_news |= std::exchange(kept.is_silent, is_silent) != is_silent;
+  }
+  if (has_news) events_.on_orphans();
+}
+
 std::vector<proto::Tail> TailKeeper::fenced_tails_of(const std::string& shard) const {
   std::vector<proto::Tail> fenced;
   for (const auto& [id, kept] : tails_) {
@@ -227,9 +251,14 @@ void TailKeeper::on_pulse() {
     if (pulses_ % kPulsesPerSpaceCheck == 0) kept.tail->check_space();
   }
   ++pulses_;
+  watch_writers();
 }
 
 Status TailKeeper::extend(Kept& kept, proto::ToKeeper request, Bytes body) {
+  kept.heard_at = pulse_.running_time();
+  if (std::exchange(kept.is_silent, false)) {
+    env_.loop.post(lifetime_.guard([this] { events_.on_orphans(); }));
+  }
   proto::FromKeeper ack;
   // No key names the tail that a node keeps for its own shard, so nobody fences that.
   if (callers_.peer(*kept.writer).name != node_) ack.set_complaint(room_.problem());

@@ -26,8 +26,15 @@ namespace tidemark::mirror {
 class TailKeeper {
  public:
   struct Events {
-    Callback<> on_orphans;
+    Callback<> on_orphans;  // Or a silence has begun or ended.
     Callback<const std::string&, const ShardKey&> on_key;  // As just read, with its shard.
+  };
+
+  struct Silence {
+    std::uint64_t tail = 0;
+    std::string shard;
+    Nanos lasted{};  // Without this process's own stalls.
+    bool has_hung_up = false;
   };
 
   // Begins to load the fenced tails in `folder`. A journal's size sets the scale of its bounds. No
@@ -38,6 +45,8 @@ class TailKeeper {
   void set_site_nodes(std::set<std::string> nodes) { site_nodes_ = std::move(nodes); }
   bool has_loaded() const { return has_loaded_; }  // Until then it may have any fenced tail.
   std::vector<std::uint64_t> orphans() const;
+  // Of the writers that have hung up, or have missed two pings.
+  std::vector<Silence> silences() const;
   std::vector<proto::Tail> fenced_tails_of(const std::string& shard) const;  // Without runs.
   // Some runs from `from` on, and few past `to`. `done` may run before the call returns, or never
   // if the tail goes meanwhile.
@@ -53,6 +62,8 @@ class TailKeeper {
     std::optional<wire::CallerId> writer;
     enum { kInMemory, kSaving, kSaved } place = kInMemory;
     std::vector<wire::CallerId> fencers;  // Waiting until it is saved.
+    std::optional<Nanos> heard_at;        // From its writer. A running time.
+    bool is_silent = false;
   };
 
   struct Loaded {
@@ -71,6 +82,7 @@ class TailKeeper {
   void on_saved(std::uint64_t id, const Status& saved);
   void send_part(wire::CallerId caller, const proto::Tail& part);
   void on_pulse();
+  void watch_writers();
   void refuse(wire::CallerId caller, const Error& reason);
   void part_from(wire::CallerId caller);
   void sweep();
