@@ -5,6 +5,7 @@
 #include "node/far_data.h"
 #include "node/layouts.h"
 #include "node/promoted_place.h"
+#include "ship/resume.h"
 #include "status/problem_code.h"
 #include "store/graft.h"
 
@@ -68,9 +69,15 @@ void Inheriting::graft() {
   copy_.served_in = copy_.epoch();
   auto graft = [env = copy_.env, remove_backlog = copy_.disk.backlog_removal(),
                 folder = copy_.disk.folder(), seal = ship::from_wire(held_.exact()),
-                state = state_as_owner().SerializeAsString()]() -> Status {
+                state = state_as_owner().SerializeAsString(),
+                backlog = backlog::Options{.folder = copy_.disk.backlog_folder(copy_.epoch()),
+                                           .random = copy_.env.loop.random()},
+                changes = std::exchange(changes_, {})]() -> Status {
     TRY(remove_backlog());
-    return store::graft(env, folder, seal, state);
+    TRY(store::graft(env, folder, seal, state));
+    if (!changes || !rule_holds("an-heir-lists-what-the-standby-lacks")) return {};
+    // A full disk must not stop a handover.
+    return ship::inherit_chain(env.disk, backlog, *changes, seal.lsn) ? Status{} : remove_backlog();
   };
   copy_.reopen(graft, {});
 }

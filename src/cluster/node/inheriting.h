@@ -4,6 +4,7 @@
 #pragma once
 
 #include "node/role.h"
+#include "ship/recent_changes.h"
 
 namespace tidemark::node {
 
@@ -12,7 +13,9 @@ bool holds_the_seal(const Copy& copy, const ship::proto::Progress& held);
 
 class Inheriting : public Role {
  public:
-  Inheriting(Copy& copy, ship::proto::Progress held) : Role(copy), held_(std::move(held)) {}
+  // With `changes` it can send the standby what that lacks of the seal, and need not compare.
+  Inheriting(Copy& copy, ship::proto::Progress held, std::optional<ship::RecentChanges> changes)
+      : Role(copy), held_(std::move(held)), changes_(std::move(changes)) {}
 
   Status follow() override;
   void on_store_progress() override;
@@ -25,6 +28,7 @@ class Inheriting : public Role {
   void graft();
 
   ship::proto::Progress held_;
+  std::optional<ship::RecentChanges> changes_;
   enum { kNew, kStoring, kApplying } stage_ = kNew;
 };
 

@@ -192,8 +192,10 @@ Status Shard::inherit() {
   const bool has_begun = as<Inheriting>() != nullptr;
   const ship::proto::Progress held =
       has_begun ? as<Inheriting>()->held() : as<Receiving>()->replica().inbox().durable();
-  if (holds_the_seal(*this, held))
-    return has_begun ? Status{} : become<Inheriting>({}, held).follow();
+  if (holds_the_seal(*this, held)) {
+    if (has_begun) return {};
+    return become<Inheriting>({}, held, as<Receiving>()->replica().give_changes()).follow();
+  }
   give_up_as_lost("the handover");
   return {};
 }

@@ -20,6 +20,7 @@ constexpr Nanos kLongestSleep = 560ms;   // A starved node that wakes less often
 constexpr Nanos kLongestUnshipped = 5s;  // By a starved node, while a neighbour keeps up.
 constexpr Nanos kPromptlyShipped = 1s;
 constexpr Nanos kLongestDrain = 3s;
+constexpr Nanos kShortDrain = 500ms;  // If an heir can ship the rest.
 constexpr Nanos kLongestSealing = 5s;
 constexpr std::size_t kMostInDoubt = 16;  // Past it, no new neighbours are proposed.
 
@@ -109,7 +110,10 @@ bool Guard::mirrors_before_unsealing() const {
 }
 
 void Guard::set_options(Options options) {
-  if (options.terms != options_.terms) trail_.reset();
+  if (options.terms != options_.terms) {
+    trail_.reset();
+    terms_since_ = store_.head();
+  }
   if (!options.has_local_copy) title_.reset();  // Nobody would answer it any more.
   options_ = std::move(options);
   neighbours_.set_options(options_.neighbours);
@@ -264,7 +268,8 @@ bool Guard::is_replaceable() const { return neighbours_.has_records_from(tails_b
 
 Lsn Guard::delivered() const {
   const std::optional<Lsn> told = events_.delivered();
-  return (told || !trail_ ? told : trail_->delivered()).value_or(Lsn{});
+  if (!trail_) return told.value_or(Lsn{});
+  return std::max(told ? told : trail_->delivered(), rested_to_).value_or(Lsn{});
 }
 
 Lsn Guard::delivered_to_all() const {
@@ -288,7 +293,7 @@ Lsn Guard::tails_begin() const {
 Lsn Guard::new_tails_begin() const {
   const std::optional<Lsn> needed = events_.local_copy_needs();
   const bool is_at_hand = needed && trail_ &&
-                          *needed >= std::max({trimmed_, run_begin_, trail_->floor()}) &&
+                          *needed >= std::max({trimmed_, run_begin_, trail_->floor(), rested_to_.value_or(Lsn{})}) &&
                           neighbours_.has_records_from(*needed);
   return is_at_hand && rule_holds("tails-begin-at-the-local-copy")
              ? std::min(*needed, tails_begin())
@@ -299,17 +304,59 @@ Lsn Guard::new_tails_begin() const {
 // run, and of its last change.
 void Guard::follow_standby() {
   const std::optional<Lsn> told = events_.delivered();
-  if (events_.is_compared() || (trail_ && told && *told <= trail_->floor())) trail_.reset();
-  if (const Lsn floor = changed_at_.value_or(run_begin_); !trail_ && told > floor) {
+  auto begin_trail = [this](Lsn floor) {
     mirror::proto::Trail fresh;
     fresh.set_terms(options_.terms);
     fresh.set_floor(std::to_underlying(floor));
     take_trail(std::move(fresh));
+  };
+  if (trail_) rest_on_the_heir(told);
+  if (trail_ && !rested_to_ &&
+      (events_.is_compared() || (told && *told <= trail_->floor()))) {
+    trail_.reset();
   }
-  if (trail_ && told) trail_->note_delivered(*told);
+  const Lsn floor = changed_at_.value_or(run_begin_);
+  if (!trail_ && told > floor) begin_trail(floor);
+  // The standby may not have heard of the terms, so it must lack a record before the tails.
+  const Lsn heirs_floor =
+      rule_holds("only-the-heir-ships-past-a-change") ? std::max(floor, terms_since_) : Lsn{};
+  if (!trail_ && events_.heir_has() > heirs_floor) {
+    begin_trail(heirs_floor);
+    rested_to_ = events_.heir_has();
+  }
+  if (trail_ && (told || rested_to_)) trail_->note_delivered(delivered());
+}
+
+// While tails cannot reach back to the standby, they hold only what the heir lacks. Once they
+// could, they keep their front, and the standby comes up to it.
+void Guard::rest_on_the_heir(std::optional<Lsn> told) {
+  if (told >= rested_to_) rested_to_.reset();
+  const std::optional<Lsn> heirs = events_.heir_has();
+  if (heirs <= trail_->floor()) return;
+  // The trail may have rested on the heir before a restart.
+  if (const auto front = trail_->delivered(); told && told < front) {
+    rested_to_ = std::max(rested_to_, front);
+  }
+  const bool awaits_earlier_tails =
+      trail_->earlier_tails() > 0 && pulse_.running_time() - trail_since_ < kShortHandedLimit;
+  if (events_.is_compared() || (!awaits_earlier_tails && !can_tails_reach_the_standby())) {
+    rested_to_ = std::max(rested_to_, heirs);
+  }
+}
+
+bool Guard::can_tails_reach_the_standby() const {
+  const std::optional<Lsn> held = last_delivered_ || rested_to_ ? last_delivered_ : trail_->delivered();
+  const std::uint64_t reach = options_.tail_bytes / (rested_to_ ? 2 : 1);
+  if (held <= trail_->floor() || store_.head() - *held > reach) return false;
+  auto has_the_front = [begin = tails_begin()](const auto& link) {
+    return link->is_live() && link->begin() <= begin;
+  };
+  return tails_begin() >= store_.tail() || std::ranges::any_of(neighbours_.all(), has_the_front);
 }
 
 void Guard::take_trail(mirror::proto::Trail trail) {
+  rested_to_.reset();
+  trail_since_ = pulse_.running_time();
   trail_ = std::make_unique<mirror::Trail>(env_, std::move(trail), ship::VolumeSizes{},
                                            [this] { timer_->set(0ns); });
 }
@@ -321,7 +368,9 @@ void Guard::inherit_trail(const mirror::ShardKey& key) {
     return;
   }
   const Lsn known = delivered();
+  const std::optional<Lsn> rested_to = trail_ ? rested_to_ : std::nullopt;
   take_trail(std::move(*trail));
+  rested_to_ = rested_to;
   if (known > trail_->floor()) trail_->note_delivered(known);
 }
 
@@ -464,9 +513,11 @@ void Guard::step_sealing() {
   if (is_sealed || is_displaced_ || now - *sealing_since_ >= kLongestSealing) {
     return env_.loop.post(std::exchange(on_sealed_, {}));
   }
-  const bool is_draining = delivered_to_all() < store_.head();
+  const bool is_draining =
+      delivered_to_all() < store_.head() || rests_on_the_heir();
+  const bool is_heir_ready = cause_ == mirror::ShardKey::MOVE && events_.heir_has() == store_.head();
   if (is_busy_ || now < next_call_ || store_.durable() < store_.head() ||
-      (is_draining && now - *sealing_since_ < kLongestDrain)) {
+      (is_draining && now - *sealing_since_ < (is_heir_ready ? kShortDrain : kLongestDrain))) {
     return;
   }
   if (!key_.is_known()) return read();
@@ -604,6 +655,9 @@ std::string Guard::exposure() const {
 std::string Guard::why_not_mirrored() const {
   const Lsn begin = tails_begin();
   if (!registered_.empty() && count_sound(registered_) == registered_.size() && !behind_until_) {
+    if (rests_on_the_heir() && !events_.heir_has()) {
+      return "is mirrored only back to its local copy, which could not take its place now";
+    }
     if (trail_ && trail_->earlier_tails() > 0 &&
         std::ranges::all_of(registered_, [&](const auto& link) { return link->begin() > begin; })) {
       return "is not mirrored, as no neighbour in reach has its writes from before it started";

@@ -25,7 +25,7 @@ class Guard {
     mirror::Neighbours::Options neighbours;
     std::uint64_t epoch = 0;
     std::uint64_t terms = 0;       // By sum_of().
-    std::uint64_t tail_bytes = 0;  // It goes alone when the standby is further behind than this.
+    std::uint64_t tail_bytes = 0;  // The most that tails hold for the standby, or else the heir.
     Nanos read_interval{};         // Bounds how long a change that others made goes unnoticed.
     bool has_local_copy = false;
     wire::Owner owner;
@@ -45,6 +45,8 @@ class Guard {
     std::function<bool()> is_held_by_the_link;
     Callback<> on_keeping_up;
     std::function<std::optional<Lsn>()> local_copy_needs;  // The tails keep all from there on.
+    // It has all before this. None unless it could inherit now, whatever the standby holds.
+    std::function<std::optional<Lsn>()> heir_has;
     std::function<mirror::proto::HeirTerms()> heir_terms;
     // Null if the shard cannot have been handed over.
     std::function<std::unique_ptr<Title>(Callback<> on_clear)> ask_for_title;
@@ -113,6 +115,9 @@ class Guard {
   Lsn delivered_to_all() const;
   Lsn new_tails_begin() const;
   void follow_standby();
+  void rest_on_the_heir(std::optional<Lsn> told);
+  bool rests_on_the_heir() const { return trail_ && rested_to_; }
+  bool can_tails_reach_the_standby() const;
   void take_trail(mirror::proto::Trail trail);
   void inherit_trail(const mirror::ShardKey& key);
   void watch_backlog();
@@ -151,6 +156,9 @@ class Guard {
   Lsn run_begin_;
   std::optional<Lsn> changed_at_;         // Where this run last changed the terms.
   std::unique_ptr<mirror::Trail> trail_;  // Without one it is alone.
+  Lsn terms_since_ = run_begin_;          // Also of a change that did not pause shipping.
+  Nanos trail_since_{};                   // A running time.
+  std::optional<Lsn> rested_to_;  // The trail begins here, where the heir was, past the standby.
   mirror::Neighbours neighbours_;
   Lsn answerable_;
   Lsn trimmed_{};  // The most that any tail was told to drop.

@@ -67,7 +67,12 @@ std::string obstacle_to_handover(const mirror::ShardKey& seal, const Estate& est
   if (!estate.why_local_copy_lacks_it.empty()) {
     return "its local copy lacks its last writes: " + estate.why_local_copy_lacks_it;
   }
-  if (!estate.why_standby_lacks_it.empty() && rule_holds("hand-over-a-committed-seal")) {
+  if (estate.is_standby_past_it && rule_holds("no-handover-from-behind-the-standby")) {
+    return "the standby holds later writes than its seal";
+  }
+  const bool awaits_standby = !heir_terms.needs_no_standby() || estate.may_standby_have_it_soon;
+  if (!estate.why_standby_lacks_it.empty() && awaits_standby &&
+      rule_holds("hand-over-a-committed-seal")) {
     return "the standby has not committed its last writes: " + estate.why_standby_lacks_it;
   }
   if (!estate.heir) return estate.local_copy + " has not said that it can serve";

@@ -7,8 +7,8 @@
 //   a planned stop                     | only on an order
 //   an heir that has not unsealed      | back again, after `move_after` or on an order
 //
-// Invariant: a key becomes HANDING_OVER only by a swap from the very seal that the standby has
-// committed, and that the local copy durably holds exactly.
+// Invariant: a key becomes HANDING_OVER only by a swap from the very seal that the local copy
+// durably holds exactly. The standby must have committed it too, unless its owner said otherwise.
 #pragma once
 
 #include "mirror/shard_key.h"
@@ -35,6 +35,8 @@ struct Estate {
   std::string why_local_copy_lacks_it;
   std::optional<mirror::proto::Readiness> heir;
   ship::VolumeSizes configured;
+  bool is_standby_past_it = false;
+  bool may_standby_have_it_soon = false;
 };
 
 // These give the empty text if there is no such reason.

@@ -224,6 +224,12 @@ ship::proto::ToStandby LocalFeed::next_batch() {
   sent_->set_batches(sent_->batches() + 1);
   ship::proto::ToStandby head;
   *head.mutable_batch()->mutable_after() = *sent_;
+  if (!aim_.sends_cuts) {
+    // A comparison sends what differs there, which is not all that changed.
+    const Lsn compared_to = rule_holds("no-list-across-a-comparison") ? exact_from_ : Lsn{};
+    head.mutable_batch()->set_relay_exact(
+        std::to_underlying(std::max(events_.committed(), compared_to)));
+  }
   return head;
 }
 

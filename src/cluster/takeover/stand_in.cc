@@ -3,10 +3,14 @@
 #include "base/rules.h"
 
 namespace tidemark::takeover {
+namespace {
+constexpr Nanos kStandbysTurn = 2s;  // To object to the seal, and to spare the heir all catching up.
+}
 
 StandIn::StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const Shard& shard,
                  const mirror::KeyState& seal, Callback<> on_end)
-    : local_copy_(shard.local_copy),
+    : clock_(env.clock),
+      local_copy_(shard.local_copy),
       volumes_(shard.terms.volumes),
       end_(Lsn{seal.shard_key.end()}),
       watch_(
@@ -38,7 +42,6 @@ std::string StandIn::why_local_copy_is_not_current() const {
   return problem.empty() ? "it is taking the shard's last writes" : problem;
 }
 
-// An heir has no list of what changed before the seal, so no image may be older than that.
 std::string StandIn::why_standby_lacks_the_seal() const {
   const ship::SenderStatus standby = status();
   if (to_standby_.has_delivered() && Lsn{standby.committed_lsn} == end_) return "";
@@ -51,12 +54,17 @@ std::string StandIn::why_standby_lacks_the_seal() const {
 Estate StandIn::estate() const {
   std::string doubt = watch_.obstacle();
   if (doubt.empty() && !watch_.is_trusted()) doubt = "its peers have yet to vouch for its seal";
+  const ship::SenderStatus standby = status();
+  const bool is_hopeless =
+      !standby.problem.empty() || !to_standby_.obstacle().empty() || standby.newest;
   return {local_copy_,
           doubt,
           why_standby_lacks_the_seal(),
           why_local_copy_is_not_current(),
           watch_.peers().readiness_of(local_copy_),
-          volumes_};
+          volumes_,
+          to_standby_.is_past_the_seal(),
+          !is_hopeless && clock_.steady() - began_at_ < kStandbysTurn};
 }
 
 }  // namespace tidemark::takeover

@@ -34,6 +34,8 @@ class StandIn {
  private:
   std::string why_standby_lacks_the_seal() const;
 
+  const env::Clock& clock_;
+  Nanos began_at_ = clock_.steady();
   std::string local_copy_;
   ship::VolumeSizes volumes_;
   Lsn end_;

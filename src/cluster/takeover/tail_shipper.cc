@@ -67,6 +67,11 @@ Status TailShipper::check_copy(const ship::proto::Progress& held) const {
   return {};
 }
 
+bool TailShipper::is_past_the_seal() const {
+  return last_ack_ && last_ack_->durable().epoch() == terms_.epoch.number() &&
+         ship::reach_of(last_ack_->durable()) > end();
+}
+
 void TailShipper::on_message(const ship::proto::ToSource& message) {
   if (!message.has_ack()) return line_.hang_up({name_ + " sent something unexpected"});
   const std::uint64_t was_in_flight = sent_ ? bytes_in_flight() : 0;

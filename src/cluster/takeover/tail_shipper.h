@@ -31,6 +31,7 @@ class TailShipper {
   const std::string& obstacle() const { return obstacle_; }
   // The copy is connected, and durably holds exactly the seal.
   bool has_delivered() const { return sent_ && Lsn{last_ack_->durable().exact().lsn()} == end(); }
+  bool is_past_the_seal() const;  // As the copy last said.
 
  private:
   void on_message(const ship::proto::ToSource& message);

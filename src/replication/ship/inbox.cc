@@ -134,11 +134,15 @@ void Inbox::on_store_progress() {
 }
 
 void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
+  // A stand-in brings no cut before the seal. Its positions have no hash.
+  const bool is_of_a_tail = progress.exact().hash() == 0 &&
+                            progress.exact().lsn() > durable_.exact().lsn() &&
+                            rule_holds("a-stand-ins-tail-is-a-backlog");
   durable_ = progress;
   durable_.clear_cut();
   durable_.clear_is_committed();
   durable_end_ = end;
-  const bool is_of_backlog = progress.has_newest() || progress.round() != 0;
+  const bool is_of_backlog = progress.has_newest() || progress.round() != 0 || is_of_a_tail;
   if (is_of_backlog && work_noted_at_ < env_.clock.steady() - kWorkInterval) {
     work_noted_at_ = env_.clock.steady();
     ++work_;

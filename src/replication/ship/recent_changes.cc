@@ -5,6 +5,7 @@
 namespace tidemark::ship {
 namespace {
 constexpr std::size_t kMaxListed = 65536;
+constexpr std::uint64_t kLeastInOlderSet = 16384;
 // Some 8 million scattered writes. Beyond that the trees tell more than a coarser list would.
 constexpr std::uint64_t kMaxOlderBytes = 32 * kMiB;
 }  // namespace
@@ -13,7 +14,8 @@ void RecentChanges::restart(const proto::Progress& held) {
   known_from_ = is_exact(held) ? std::optional(reach_of(held)) : std::nullopt;
   batches_.clear();
   listed_ = 0;
-  older_ = {};
+  older_.clear();
+  older_bytes_ = 0;
 }
 
 void RecentChanges::add(const Pieces& pieces, const proto::Progress& after) {
@@ -24,21 +26,41 @@ void RecentChanges::add(const Pieces& pieces, const proto::Progress& after) {
   Batch& batch = batches_.emplace_back(reach_of(after));
   for (const backlog::Piece& piece : pieces.list) batch.extents.push_back(piece.extent);
   listed_ += batch.extents.size();
-  while (listed_ > kMaxListed) {
-    for (const Extent& extent : batches_.front().extents) older_.add(extent);
-    older_reach_ = std::max(older_reach_, batches_.front().reach);
-    listed_ -= batches_.front().extents.size();
-    batches_.pop_front();
+  while (listed_ > kMaxListed) age_the_oldest_batch();
+  while (older_bytes_ > kMaxOlderBytes) drop_the_oldest_set();
+}
+
+// While the other copy stands still, one set folds all overwrites. While it follows at a distance,
+// there are many, so that the list holds little more than that distance.
+void RecentChanges::age_the_oldest_batch() {
+  if (older_.empty() || (older_.back().extents.count() >= kLeastInOlderSet &&
+                         std::exchange(has_other_moved_, false))) {
+    older_bytes_ += older_.emplace_back().extents.memory_bytes();
   }
-  if (older_.memory_bytes() > kMaxOlderBytes) forget_up_to(older_reach_);
+  Older& older = older_.back();
+  older_bytes_ -= older.extents.memory_bytes();
+  for (const Extent& extent : batches_.front().extents) older.extents.add(extent);
+  older_bytes_ += older.extents.memory_bytes();
+  older.reach = std::max(older.reach, batches_.front().reach);
+  listed_ -= batches_.front().extents.size();
+  batches_.pop_front();
+}
+
+void RecentChanges::drop_the_oldest_set() {
+  known_from_ = std::max(*known_from_, older_.front().reach);
+  older_bytes_ -= older_.front().extents.memory_bytes();
+  older_.pop_front();
+}
+
+void RecentChanges::begin_at(Lsn lsn) {
+  forget_up_to(lsn);
+  if (known_from_) known_from_ = std::max(*known_from_, lsn);
 }
 
 void RecentChanges::forget_up_to(Lsn lsn) {
   if (!known_from_) return;
-  if (!older_.empty() && older_reach_ <= lsn) {
-    older_ = {};
-    known_from_ = std::max(*known_from_, older_reach_);
-  }
+  has_other_moved_ |= std::exchange(forgettable_, lsn) < lsn;
+  while (!older_.empty() && older_.front().reach <= lsn) drop_the_oldest_set();
   while (!batches_.empty() && batches_.front().reach <= lsn) {
     known_from_ = std::max(*known_from_, batches_.front().reach);
     listed_ -= batches_.front().extents.size();
@@ -48,7 +70,9 @@ void RecentChanges::forget_up_to(Lsn lsn) {
 
 std::optional<backlog::ExtentSet> RecentChanges::since(Lsn lsn) const {
   if (!known_from_ || lsn < *known_from_) return std::nullopt;
-  backlog::ExtentSet changed = older_;
+  std::vector<backlog::ExtentSet> sets;
+  for (const Older& older : older_) sets.push_back(older.extents);
+  backlog::ExtentSet changed = backlog::unite(std::move(sets));
   for (const Batch& batch : batches_) {
     for (const Extent& extent : batch.extents) changed.add(extent);
   }

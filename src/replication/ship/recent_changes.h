@@ -1,5 +1,5 @@
-// The extents that one copy of a shard has received and its partner may lack. It lives in memory:
-// without it, the partner is brought up to date by the checksum trees instead.
+// The extents that one copy of a shard has received and another may lack: its partner, or for a
+// local copy the standby. It lives in memory: without it, the checksum trees are compared instead.
 //
 // Invariant: every extent that the source changed after `known_from` and has sent here is listed.
 #pragma once
@@ -21,6 +21,8 @@ class RecentChanges {
   void add(const Pieces& pieces, const proto::Progress& after);
   // The partner durably has all that changed up to `lsn` of the source's journal.
   void forget_up_to(Lsn lsn);
+  void begin_at(Lsn lsn);  // The same, and it vouches for nothing earlier.
+  std::optional<Lsn> known_from() const { return known_from_; }
   // At least all that came after `lsn`. None if that is not known.
   std::optional<backlog::ExtentSet> since(Lsn lsn) const;
 
@@ -30,13 +32,23 @@ class RecentChanges {
     std::vector<Extent> extents;
   };
 
+  // Batches that no longer fit the list.
+  struct Older {
+    Lsn reach{};
+    backlog::ExtentSet extents;
+  };
+
   void restart(const proto::Progress& held);
+  void age_the_oldest_batch();
+  void drop_the_oldest_set();
 
   std::optional<Lsn> known_from_;
   std::deque<Batch> batches_;
   std::size_t listed_ = 0;
-  backlog::ExtentSet older_;  // Batches that no longer fit the list.
-  Lsn older_reach_{};
+  std::deque<Older> older_;
+  std::uint64_t older_bytes_ = 0;  // Of memory.
+  Lsn forgettable_{};
+  bool has_other_moved_ = false;  // Since the newest of those was begun.
 };
 
 }  // namespace tidemark::ship

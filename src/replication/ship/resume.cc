@@ -10,6 +10,9 @@
 namespace tidemark::ship {
 namespace {
 
+// The chain logs that many as one change, so no step is ever half there.
+constexpr std::size_t kExtentsInStep = 1024;
+
 struct Plan {
   std::uint64_t batches = 0;  // To go on counting from.
   std::optional<proto::Comparison> comparison;
@@ -134,6 +137,32 @@ Status begin_chain(env::Disk& disk, const backlog::Options& options, Lsn base,
   // A full disk must not stop a promotion. Without the memo, a failback compares by checksums.
   const Status begun = (*chain)->reset(base, memo.SerializeAsString());
   return begun || begun.error().code == ENOSPC ? Status{} : begun;
+}
+
+// Until the last step is durable, the chain ends before the seal. Whoever opens it then takes all
+// before the seal for committed, and so vouches for none of that.
+Status inherit_chain(env::Disk& disk, const backlog::Options& options, const RecentChanges& changes,
+                     Lsn seal) {
+  const Lsn base = changes.known_from().value_or(seal);
+  if (base >= seal) return {};
+  const backlog::ExtentSet changed = *changes.since(base);
+  std::uint64_t steps_left = changed.count() / kExtentsInStep + 1;
+  if (seal - base < steps_left) return {};
+  const auto chain = backlog::Chain::open(disk, options, base);
+  TRY(chain);
+  backlog::ExtentSet::Reader reader(changed);
+  while (steps_left-- > 0) {
+    // The chain wants rising positions, and takes any that lie between the two.
+    const Lsn end{std::to_underlying(seal) - steps_left};
+    std::vector<store::Record> step;
+    while (step.size() < kExtentsInStep) {
+      const auto extent = reader.next();
+      step.push_back({.end = end, .extent = extent.value_or(Extent{})});
+      if (!extent) break;
+    }
+    (*chain)->track_unapplied(step);
+  }
+  return (*chain)->sync();
 }
 
 Resume::Resume(env::Env env, Outbox& outbox, const VolumeSizes& volumes, std::uint64_t epoch,

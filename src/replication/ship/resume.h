@@ -13,6 +13,7 @@
 #include "ship/digest_line.h"
 #include "ship/outbox.h"
 #include "ship/protocol.h"
+#include "ship/recent_changes.h"
 
 namespace tidemark::ship {
 
@@ -23,6 +24,10 @@ inline constexpr std::uint64_t kNoParentLsn = UINT64_MAX;
 // of the source of `parent_epoch`. Blocks.
 Status begin_chain(env::Disk& disk, const backlog::Options& options, Lsn base,
                    std::uint64_t parent_epoch, const wire::Position& parent);
+
+// Starts the chain of an heir, with what it knows to have changed before the `seal`. Blocks.
+Status inherit_chain(env::Disk& disk, const backlog::Options& options, const RecentChanges& changes,
+                     Lsn seal);
 
 class Resume {
  public:

@@ -91,6 +91,7 @@ void Primary::follow_config() {
 void Primary::follow_standby() {
   if (site_ == nullptr) return;
   heir_ = placement_of(*site_, terms_).lasting_copy();
+  has_two_neighbours_ = site_->config().nodes_of(site_->node().site).size() > 2;
   if (guard_) guard_->set_options(guard_options());
   const rejoin::Interim& interim = site_->interim();
   outbox_->set_keeps_changes(interim.awaits_rejoin());
@@ -196,6 +197,7 @@ void Primary::on_home() {
           [this] { return sender_ && sender_->is_held_by_the_link(); },
           [this] { site_->station().note_keeping_up(); },
           [this] { return local_feed_ ? local_feed_->needs_from() : std::nullopt; },
+          [this] { return heir_has(); },
           [this] { return heir_terms(); }, std::bind_front(&Primary::ask_for_title, this),
           [this] { return gate_.answerable(); }, [this] { events_.on_claimed(); }});
   if (const auto seal = start_check_->standing_seal()) guard_->begin_under(*seal);

@@ -92,6 +92,8 @@ class Primary {
   Lsn reached() const;
   takeover::Guard::Options guard_options() const;
   mirror::proto::HeirTerms heir_terms() const;
+  bool can_heir_do_without_standby() const;
+  std::optional<Lsn> heir_has() const;
   std::unique_ptr<takeover::Title> ask_for_title(Callback<> on_clear);
   void seal(mirror::ShardKey::Cause cause, const Error& reason, Callback<> done);
   void update_files(Nanos until, Callback<> done);
@@ -119,6 +121,7 @@ class Primary {
   std::function<bool(const cut::CompleteCut&)> on_cut_;
   std::vector<std::string> standby_nodes_;
   std::string heir_;  // Its local copy. Empty if it has none.
+  bool has_two_neighbours_ = false;
   mirror::proto::HeirTerms layout_sums_;
   bool has_bequeathed_ = false;  // In this run, with a bar that may end unknown to it.
   std::function<std::string()> bar_;

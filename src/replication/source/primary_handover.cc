@@ -1,11 +1,25 @@
 // An owner's part in a handover; see takeover/handover.h.
+#include "base/rules.h"
 #include "group/placement.h"
 #include "source/primary.h"
 #include "status/problem_code.h"
 
 namespace tidemark::source {
 namespace {
-constexpr Nanos kLongestLagToMove = 2s;  // Writes pause until the standby has committed the last.
+constexpr Nanos kLongestLagToMove = 2s;  // If writes pause until the standby has committed the last.
+}
+
+// In a site of two, a copy at the standby is the third voter. An unconfirmed site may have gone
+// back as a whole, which an heir could no longer tell.
+bool Primary::can_heir_do_without_standby() const {
+  return !heir_.empty() && has_two_neighbours_ && site_->confirmation().has_word();
+}
+
+std::optional<Lsn> Primary::heir_has() const {
+  const bool could_inherit = can_heir_do_without_standby() && local_feed_ &&
+                             local_feed_->why_not_current().empty() && bar_().empty();
+  if (!could_inherit || !rule_holds("tails-rest-on-the-local-copy")) return std::nullopt;
+  return local_feed_->delivered();
 }
 
 mirror::proto::HeirTerms Primary::heir_terms() const {
@@ -13,6 +27,7 @@ mirror::proto::HeirTerms Primary::heir_terms() const {
   mirror::proto::HeirTerms heir_terms = layout_sums_;
   heir_terms.set_heir(heir_);
   heir_terms.set_bar(bar_());
+  heir_terms.set_needs_no_standby(can_heir_do_without_standby());
   // Before the rejoin it asks for no title at a start, so only the word would tell it of an heir.
   heir_terms.set_bar_ends_with_rejoin(heir_terms.bar() == takeover::kBarUntilRejoin &&
                                       !site_->config().failover.start_unconfirmed);
@@ -45,6 +60,7 @@ std::string Primary::obstacle_to_handover() const {
     return "its local copy is not current: " + why;
   }
   if (local_feed_->is_unwell()) return heir_ + " is starved, or its disk is slow or full";
+  if (can_heir_do_without_standby()) return "";
   const ship::SenderStatus standby = sender_->status();
   if (!standby.is_connected) return "it does not reach the standby";
   if (standby.newest) return "the standby's whole image waits for a shard that is left behind";

@@ -44,6 +44,7 @@ Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& stor
   auto replica =
       std::make_unique<Replica>(env, std::move(terms), std::move(partner), std::move(events));
   Replica* self = replica.get();
+  const bool is_local_copy = !stored.takes_cuts;
   auto on_change = [self] {
     if (self->receiver_) self->receiver_->on_inbox_change();
     if (self->tail_reader_) self->tail_reader_->on_room();
@@ -78,7 +79,7 @@ Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& stor
           }});
   self->disconnect();
   self->leads_ = self->partner_.empty();
-  if (!self->partner_.empty()) {
+  if (!self->partner_.empty() || is_local_copy) {
     const bool is_this_epoch = self->inbox_->newest().epoch() == self->terms_.epoch.number();
     self->was_exact_ = is_this_epoch && ship::is_exact(self->inbox_->newest());
     self->changes_.emplace(is_this_epoch ? self->inbox_->newest() : ship::proto::Progress{});
@@ -245,6 +246,7 @@ void Replica::on_batch(const ship::Pieces& pieces, ByteView data, const ship::pr
   } else {
     changes_->add(pieces, head.after());
   }
+  if (partner_.empty()) return changes_->begin_at(Lsn{head.relay_exact()});
   changes_->forget_up_to(Lsn{head.relay_exact()});
   const bool is_exact = ship::is_exact(head.after());
   const bool was_compared = std::exchange(was_exact_, is_exact) && !is_exact;

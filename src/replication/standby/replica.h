@@ -53,6 +53,9 @@ class Replica {
   bool is_full() const;  // This copy, or the partner that its acks wait for.
   void on_message(ship::proto::ToStandby message, Bytes body);
 
+  // For an heir. The replica takes no batch after this.
+  std::optional<ship::RecentChanges> give_changes() { return std::exchange(changes_, {}); }
+
   std::optional<site::proto::Offer> offer() const;
   // Judged by `known` if that is later than the copy's own record.
   // Gives the cut that it was judged by, if it holds that, or else its older image.
@@ -84,7 +87,7 @@ class Replica {
   std::string partner_;
   Events events_;
   std::unique_ptr<ship::Inbox> inbox_;
-  std::optional<ship::RecentChanges> changes_;  // If there is a partner.
+  std::optional<ship::RecentChanges> changes_;  // If there is a partner, or it is a local copy.
   std::optional<ship::Vitals> vitals_;
   std::unique_ptr<env::Worker> worker_;
   std::unique_ptr<env::Timer> uncalled_;
