@@ -14,7 +14,7 @@ namespace {
 
 using mirror::ShardKey;
 
-constexpr Nanos kPromisedReturn = 30s;
+constexpr Nanos kPromisedReturn = 7s;
 constexpr std::size_t kKeptSnapshots = 10;
 
 group::Placement placement_of(Mayhem& m, const std::string& shard) {
@@ -108,6 +108,23 @@ Callback<> lose(Mayhem& m, const std::string& node, Loss loss) {
   };
 }
 
+// The standby falls behind, or hears nothing at all. Gives what ends that.
+Callback<> hamper_link(Mayhem& m) {
+  fake::Network& network = m.cluster.network();
+  if (m.random.chance(0.6)) {
+    m.say("the link is down");
+    network.partition("east", "west");
+    return [&network] { network.heal("east", "west"); };
+  }
+  m.say("the link has a backlog");
+  fake::LinkConditions& link = network.between_sites();
+  link.bytes_per_second = 100 * kKiB;
+  if (Client* client = m.cluster.traffic().any_ready_client()) {
+    m.cluster.traffic().burst(*client, m.random.between(1, 3) * kMiB);
+  }
+  return [&link] { link = {link.delay}; };
+}
+
 void lose_host(Mayhem& m) {
   if (std::exchange(m.has_lost_host, true) && m.random.chance(0.85)) return;
   const Loss loss = m.random.one_of({die, die, hang, cut_off, hang_and_wake_cut_off, hang_disk});
@@ -153,10 +170,16 @@ void move(Mayhem& m) {
   }
 }
 
+void move_without_the_standby(Mayhem& m) {
+  m.undo(m.random.between(5s, 12s), hamper_link(m));
+  m.later(m.random.between(0s, 3s), [&m] { m.random.one_of({lose_host, order_move, move})(m); });
+}
+
 constexpr auto kStrikes = std::to_array<Strike>({
     {"lose-host", 1, lose_host},
     {"order-move", 1, order_move},
     {"move", 1, move},
+    {"move-without-the-standby", 1, move_without_the_standby},
 });
 
 }  // namespace
@@ -207,6 +230,11 @@ Status survive_a_lost_host(Mayhem& m) {
   Cluster& cluster = m.cluster;
   if (!uses_mirrors(cluster.config(), cluster.source())) return {};
   TRY(await_health(cluster));
+  Callback<> mend_link = [] {};
+  if (cluster.config().nodes_of(cluster.source()).size() > 2 && m.random.chance(0.6)) {
+    mend_link = hamper_link(m);
+    cluster.run_for(m.random.between(0s, 4s));
+  }
   const std::string node = any_owner(m);
   Callback<> bring_back = lose(m, node, m.random.one_of({die, hang, hang_and_wake_cut_off}));
   auto is_served = [&](const auto& part) {
@@ -216,6 +244,7 @@ Status survive_a_lost_host(Mayhem& m) {
       fmt::format("the shards of {} to be served elsewhere", node),
       [&] { return std::ranges::all_of(cluster.hosts().parts(), is_served); }, kPromisedReturn));
   m.undo(m.random.between(0s, 5s), std::move(bring_back));
+  m.undo(m.random.between(0s, 8s), std::move(mend_link));
   cluster.traffic().start(draw_load(m.random));
   return {};
 }
