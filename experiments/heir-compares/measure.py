@@ -40,8 +40,8 @@ lab = Lab()
 try:
     copies = 2 if mode == "handover" else 1
     lab.up(hosts=3 if copies == 2 else 1, standby_nodes=1, databases=3 if copies == 2 else 1,
-           volume_size=f"{gib}GiB",
-           set=[f"replication.source_copies={copies}", "replication.spool_size=0"])
+           volume_size=f"{gib}GiB", disks="xfs",
+           set=[f"replication.source_copies={copies}", "storage.spool_size=0"])
     fio("--rw=write:2044k", f"--number_ios={gib * 512}")
     lab.wait_until_replicated(timeout=600)
     time.sleep(10)

@@ -82,7 +82,7 @@ TEST(Handover, FollowsTheLossOfAHostWithin30SecondsAndTheHostComesBackAsTheCopy)
       HandoverRig rig(seed);
       ASSERT_OK(rig.start({}));
       acts.first(rig);
-      rig.run_for(14s);
+      rig.run_for(4700ms);
       EXPECT_EQ(rig.key().owner().number(), 0);
       ASSERT_OK(rig.await_serving("east-1", "s0", 10s));
       rig.run_for(1s);
@@ -227,10 +227,10 @@ TEST(Handover, WaitsForAnHeirWhoseDiskIsNearlyFull) {
   HandoverRig rig;
   ASSERT_OK(rig.start());
   rig.machine("east-0").kill();
-  rig.run_for(8s);
+  rig.run_for(1s);
   fake::Disk& disk = rig.machine("east-1").disk();
   const auto ample = std::exchange(disk.faults().capacity, disk.bytes_used() + 64 * kKiB);
-  rig.run_for(17s);
+  rig.run_for(24s);
   EXPECT_EQ(rig.key().state(), ShardKey::SEALED);
   EXPECT_THAT(rig.prospect().obstacle(), HasSubstr("east-1 is unfit to serve"));
   disk.faults().capacity = ample;
