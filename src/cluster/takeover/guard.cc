@@ -219,7 +219,8 @@ bool Guard::check_lease(mirror::Round round) {
 void Guard::on_link_change() {
   const mirror::Links& links = neighbours_.all();
   const bool is_steady = links.size() == registered_.size() && count_sound(links) == links.size() &&
-                         count_open(registered_) == links.size() && proposed_.empty();
+                         count_open(registered_) == links.size() && proposed_.empty() &&
+                         !neighbours_.are_silent();
   if (!is_steady) return step();
   if (advance()) events_.on_answerable();
 }
@@ -313,9 +314,10 @@ Lsn Guard::tails_begin() const {
 // A local copy that is behind the standby could else not be brought to a seal.
 Lsn Guard::new_tails_begin() const {
   const std::optional<Lsn> needed = events_.local_copy_needs();
-  const bool is_at_hand = needed && trail_ &&
-                          *needed >= std::max({trimmed_, run_begin_, trail_->floor(), rested_to_.value_or(Lsn{})}) &&
-                          neighbours_.has_records_from(*needed);
+  const bool is_at_hand =
+      needed && trail_ &&
+      *needed >= std::max({trimmed_, run_begin_, trail_->floor(), rested_to_.value_or(Lsn{})}) &&
+      neighbours_.has_records_from(*needed);
   return is_at_hand && rule_holds("tails-begin-at-the-local-copy")
              ? std::min(*needed, tails_begin())
              : tails_begin();
@@ -332,8 +334,7 @@ void Guard::follow_standby() {
     take_trail(std::move(fresh));
   };
   if (trail_) rest_on_the_heir(told);
-  if (trail_ && !rested_to_ &&
-      (events_.is_compared() || (told && *told <= trail_->floor()))) {
+  if (trail_ && !rested_to_ && (events_.is_compared() || (told && *told <= trail_->floor()))) {
     trail_.reset();
   }
   const Lsn floor = changed_at_.value_or(run_begin_);
@@ -366,7 +367,8 @@ void Guard::rest_on_the_heir(std::optional<Lsn> told) {
 }
 
 bool Guard::can_tails_reach_the_standby() const {
-  const std::optional<Lsn> held = last_delivered_ || rested_to_ ? last_delivered_ : trail_->delivered();
+  const std::optional<Lsn> held =
+      last_delivered_ || rested_to_ ? last_delivered_ : trail_->delivered();
   const std::uint64_t reach = options_.tail_bytes / (rested_to_ ? 2 : 1);
   if (held <= trail_->floor() || store_.head() - *held > reach) return false;
   auto has_the_front = [begin = tails_begin()](const auto& link) {
@@ -451,8 +453,10 @@ void Guard::watch_waiting() {
 mirror::Links Guard::wanted_links() {
   const Nanos now = pulse_.running_time();
   // A starved node's wait is its own, and it will need its mirrors to be taken over.
-  const bool is_stuck =
-      waiting_since_ && now - *waiting_since_ >= kLongestWait && !pulse_.is_starved();
+  const bool has_waited = waiting_since_ && now - *waiting_since_ >= kLongestWait;
+  // A crash while it is alone would cost the tails of a backlog, so those get the longer wait.
+  const bool is_early = neighbours_.are_silent() && (is_replaceable() || registered_.empty());
+  const bool is_stuck = (has_waited || is_early) && !pulse_.is_starved();
   const bool may_mirror = !behind_until_ &&
                           (is_displaced_ ? mirrors_before_unsealing() : !is_stuck) &&
                           key_.problem().empty() && neighbours_.obstacle().empty();
@@ -540,9 +544,9 @@ void Guard::step_sealing() {
   if (is_sealed || is_displaced_ || now - *sealing_since_ >= kLongestSealing) {
     return env_.loop.post(std::exchange(on_sealed_, {}));
   }
-  const bool is_draining =
-      delivered_to_all() < store_.head() || rests_on_the_heir();
-  const bool is_heir_ready = cause_ == mirror::ShardKey::MOVE && events_.heir_has() == store_.head();
+  const bool is_draining = delivered_to_all() < store_.head() || rests_on_the_heir();
+  const bool is_heir_ready =
+      cause_ == mirror::ShardKey::MOVE && events_.heir_has() == store_.head();
   if (is_busy_ || now < next_call_ || store_.durable() < store_.head() ||
       (is_draining && now - *sealing_since_ < (is_heir_ready ? kShortDrain : kLongestDrain))) {
     return;

@@ -75,6 +75,7 @@ class Guard {
   bool is_mirrored() const;
   // Every answer waits for a neighbour's tail. If not, it needs notes/receipts.h.
   bool rests_on_tails() const;
+  bool are_neighbours_silent() const { return neighbours_.are_silent(); }
   // Whether the key has a value that allows that, or may get one from a swap in doubt.
   bool may_be_handed_over() const;
   std::string claim_problem() const { return claim_ ? claim_->problem() : ""; }

@@ -4,7 +4,8 @@
 
 namespace tidemark::takeover {
 namespace {
-constexpr Nanos kStandbysTurn = 2s;  // To object to the seal, and to spare the heir all catching up.
+constexpr Nanos kStandbysTurn =
+    2s;  // To object to the seal, and to spare the heir all catching up.
 }
 
 StandIn::StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const Shard& shard,

@@ -200,8 +200,8 @@ void Primary::on_home() {
           [this] { return sender_ && sender_->is_held_by_the_link(); },
           [this] { site_->station().note_keeping_up(); },
           [this] { return local_feed_ ? local_feed_->needs_from() : std::nullopt; },
-          [this] { return heir_has(); },
-          [this] { return heir_terms(); }, [this] { return may_have_an_heir(); },
+          [this] { return heir_has(); }, [this] { return heir_terms(); },
+          [this] { return may_have_an_heir(); },
           [this] { return site_->station().has_word_for_etcd(); },
           [this](const wire::Epoch& later) { events_.on_higher_epoch(later); },
           [this] { return gate_.answerable(); }, [this] { events_.on_claimed(); }});
@@ -377,6 +377,8 @@ void Primary::make_room_for_a_long_write() {
 void Primary::on_answerable() {
   // Before the replies: a copy of the disk that lacks an answered write must not pass as current.
   if (guard_ && (frontend_ || is_sealing_)) {
+    // The peers are most likely those same neighbours.
+    if (guard_->are_neighbours_silent()) start_check_->receipts().doubt_the_peers();
     start_check_->tell(guard_->is_mirrored() ? kNoteGapMirrored : 0ns);
   }
   if (frontend_) frontend_->on_store_progress();

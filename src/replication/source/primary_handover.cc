@@ -5,7 +5,8 @@
 
 namespace tidemark::source {
 namespace {
-constexpr Nanos kLongestLagToMove = 2s;  // If writes pause until the standby has committed the last.
+constexpr Nanos kLongestLagToMove =
+    2s;  // If writes pause until the standby has committed the last.
 }
 
 // In a site of two, a copy at the standby is the third voter. An unconfirmed site may have gone

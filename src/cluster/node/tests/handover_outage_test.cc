@@ -15,9 +15,14 @@ constexpr Nanos kPromisedReturn = 6s;
 // Far more than a journal, and it folds little.
 constexpr simulator::Shape kLarge{.data_bytes = 8 * kMiB, .source_copies = 2};
 
+simulator::Shape prompt(simulator::Shape shape) {
+  shape.move_after = 5s;
+  return shape;
+}
+
 class Outage : public HandoverRig {
  public:
-  explicit Outage(const simulator::Shape& shape = kOneToMove) : HandoverRig(1, shape) {
+  explicit Outage(const simulator::Shape& shape = kOneToMove) : HandoverRig(1, prompt(shape)) {
     network().tap([this](const fake::Network::Route& route, env::Message& message) {
       if (route.service != "ship/s0" || route.is_reply || !route.from.starts_with("east") ||
           !route.to.starts_with("west")) {
@@ -26,9 +31,8 @@ class Outage : public HandoverRig {
       const auto sent = wire::unpack<ship::proto::ToStandby>(message.head);
       comparisons += sent && sent->has_digest_request() ? 1 : 0;
     });
-    etcd().on_write([this](const auto&, const auto&) {
-      has_gone_alone |= key().state() == ShardKey::ALONE;
-    });
+    etcd().on_write(
+        [this](const auto&, const auto&) { has_gone_alone |= key().state() == ShardKey::ALONE; });
     world().etcd("west").on_write([this](const auto&, const auto&) {
       const node::Node* west = hosts().node("west-0");
       has_left_one_behind |= west != nullptr && west->record().members().has_whole();
@@ -106,7 +110,8 @@ TEST(HandoverInABacklog, LeavesNoShardBehind) {
     }
     rig.run_for(3s);
     ASSERT_OK(rig.await(
-        "the backlog to drain", [&] { return rig.fresh_status("west").lag.value_or(1h) < 2s; }, 90s));
+        "the backlog to drain", [&] { return rig.fresh_status("west").lag.value_or(1h) < 2s; },
+        90s));
     EXPECT_FALSE(rig.has_left_one_behind);
     EXPECT_EQ(rig.comparisons, 0);
     rig.hosts().start("east-0");

@@ -11,6 +11,9 @@ namespace {
 using mirror::ShardKey;
 using testing::HasSubstr;
 
+constexpr simulator::Shape kSiteOfTwo{
+    .east_nodes = 2, .shards = 1, .source_copies = 2, .mirrors = config::Mirrors::kOn};
+
 std::string refusal_of(const Status& outcome) { return outcome ? "" : outcome.error().message; }
 
 // an-heir-renames-its-volumes
@@ -82,7 +85,7 @@ TEST(Handover, FollowsTheLossOfAHostWithin30SecondsAndTheHostComesBackAsTheCopy)
       HandoverRig rig(seed);
       ASSERT_OK(rig.start({}));
       acts.first(rig);
-      rig.run_for(4700ms);
+      rig.run_for(14s);
       EXPECT_EQ(rig.key().owner().number(), 0);
       ASSERT_OK(rig.await_serving("east-1", "s0", 10s));
       rig.run_for(1s);
@@ -192,8 +195,8 @@ TEST(Handover, OutwaitsTheLeaseAlsoWhenOrdered) {
 }
 
 // hand-over-a-committed-seal
-TEST(Handover, WaitsForTheStandbyAndSaysSo) {
-  HandoverRig rig;
+TEST(Handover, InASiteOfTwoWaitsForTheStandbyAndSaysSo) {
+  HandoverRig rig(1, kSiteOfTwo);
   ASSERT_OK(rig.start());
   rig.network().partition("east", "west");
   rig.run_for(3s);
@@ -227,10 +230,10 @@ TEST(Handover, WaitsForAnHeirWhoseDiskIsNearlyFull) {
   HandoverRig rig;
   ASSERT_OK(rig.start());
   rig.machine("east-0").kill();
-  rig.run_for(1s);
+  rig.run_for(8s);
   fake::Disk& disk = rig.machine("east-1").disk();
   const auto ample = std::exchange(disk.faults().capacity, disk.bytes_used() + 64 * kKiB);
-  rig.run_for(24s);
+  rig.run_for(17s);
   EXPECT_EQ(rig.key().state(), ShardKey::SEALED);
   EXPECT_THAT(rig.prospect().obstacle(), HasSubstr("east-1 is unfit to serve"));
   disk.faults().capacity = ample;
@@ -238,7 +241,7 @@ TEST(Handover, WaitsForAnHeirWhoseDiskIsNearlyFull) {
 }
 
 TEST(Handover, ThatIsLateLeavesTheShardAndItsNamesAsTheyWere) {
-  HandoverRig rig;
+  HandoverRig rig(1, kSiteOfTwo);
   ASSERT_OK(rig.start());
   rig.network().partition("east", "west");
   ASSERT_OK(rig.order());

@@ -6,7 +6,8 @@ namespace {
 
 using mirror::ShardKey;
 
-constexpr simulator::Shape kFourHosts{.east_nodes = 4, .shards = 4, .source_copies = 2};
+constexpr simulator::Shape kFourHosts{
+    .east_nodes = 4, .shards = 4, .source_copies = 2, .move_after = 5s};
 
 std::string host(int index) { return fmt::format("east-{}", index % 4); }
 std::string shard(int index) { return fmt::format("s{}", index % 4); }
