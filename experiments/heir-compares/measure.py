@@ -1,10 +1,11 @@
 """How long a shard holds the image back when it must compare trees, and when it has a list.
 
-usage: PYTHONPATH=tests python3 experiments/heir-compares/measure.py GIB WRITES compare|list|handover
+usage: PYTHONPATH=tests python3 measure.py GIB WRITES compare|list|handover
 
 One host takes WRITES scattered pages with the link down, and is killed. `list` starts it again.
 `compare` first removes its list of changes, which leaves it as an heir without one would be.
-`handover` leaves it dead. Every page of checksums is in use, and no file is in memory.
+`handover` leaves it dead. Every page of checksums is in use, and the nodes cache no file.
+At 768 GiB it had taken over 15 GB of disk when it was stopped.
 """
 
 import json

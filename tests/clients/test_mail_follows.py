@@ -134,14 +134,16 @@ def test_mail_follows_a_move_and_the_loss_of_a_host(lab: Lab, hosts: dict[str, G
         assert not re.search("I/O error|EXT4-fs error|recovery complete", host.run("dmesg"))
         assert "not properly shut down" not in host.console()
 
-    # Its mapper lives on, and must hear of the handover from the others.
+    # Its mapper lives on, and must hear of the handover from the others. The standby cannot.
     lab.wait_until_movable()
     downs = lab.log("haproxy").count("db000/east-1 is DOWN")
+    lab.isolate_source()
     lab.wipe("east-1")
     wait_until(lambda: lab.log("haproxy").count("db000/east-1 is DOWN") > downs, "the proxy")
     save_on("east-0", "third")
     hosts["east-1"].wait_for("[[ ! -L /dev/tidemark/db000.log ]]")
     hosts["east-1"].wait_for("! systemctl is-active pg@db003 dovecot@db000")
+    lab.link("up")
     lab.start("east-1")
 
     restart_mapper_while_an_engine_stops(lab, hosts["east-0"])

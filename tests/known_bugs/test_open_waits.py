@@ -4,8 +4,8 @@ import time
 
 from drills import write_and_replicate
 from expected import promise, shows
-from harness import Lab, wait_until
-from steps import LOCAL_COPIES, MAIL, comes_true, is_served_by, small_lab, takes_writes
+from harness import Lab
+from steps import MAIL, comes_true, small_lab, takes_writes
 
 
 @shows("K36: a host's writes wait if both its mirrors and the source's etcd are down.")
@@ -25,16 +25,6 @@ def test_a_dead_host_with_no_mirrors_holds_no_image_back(lab: Lab) -> None:
     time.sleep(2)
     with promise():
         lab.wait_until_replicated(timeout=30)
-
-
-@shows("K63: no handover while the link is down.")
-def test_a_dead_hosts_shard_is_handed_over_without_the_link(lab: Lab) -> None:
-    small_lab(lab, set=LOCAL_COPIES)
-    lab.wait_until_movable()
-    lab.isolate_source()
-    lab.kill("east-0")
-    with promise():
-        wait_until(lambda: is_served_by(lab, "east-1"), "the handover", 15)
 
 
 @shows("N122: after the group restarts with one of two standby nodes dead, the source waits.")
