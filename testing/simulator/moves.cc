@@ -120,7 +120,7 @@ Callback<> hamper_link(Mayhem& m) {
   fake::LinkConditions& link = network.between_sites();
   link.bytes_per_second = 100 * kKiB;
   if (Client* client = m.cluster.traffic().any_ready_client()) {
-    m.cluster.traffic().burst(*client, m.random.between(1, 3) * kMiB);
+    m.cluster.traffic().burst(*client, m.random.one_of({1, 2, 3}) * kMiB);
   }
   return [&link] { link = {link.delay}; };
 }

@@ -62,7 +62,8 @@ Status Deposed::open_remains() {
   remains_ = rejoin::Remains::open(copy_.env.loop, store(), std::move(options), *backlog, on_ready);
   served_until_ = store().head();
   ask_etcd();
-  if (copy_.served_in != state().served_epoch()) ask_witnesses();
+  // One that was frozen may have an heir of which neither it nor the promoted site has heard.
+  if (copy_.served_in != state().served_epoch() || copy_.config.source_copies > 1) ask_witnesses();
   return {};
 }
 
@@ -115,6 +116,9 @@ void Deposed::ask_etcd() {
   note_.read([this](const Status& read) {
     is_known_to_etcd_ = read && note_.value().epoch() == state().served_epoch();
     if (is_known_to_etcd_ && !store().has_in_history(ship::from_wire(note_.value().position()))) {
+      if (note_.value().node() == copy_.other_copy() && rule_holds("salvage-from-the-last-owner")) {
+        state().set_ceded_epoch(state().served_epoch());
+      }
       judge_lost();
     }
     has_asked_etcd_ = true;

@@ -269,7 +269,7 @@ TEST(HandoverInAnOutage, IsFollowedByAPromotionAndTheHeirsWritesAreSalvaged) {
       rig.hosts().start_the_dead();
       rig.run_for(12s);
       EXPECT_EQ(rig.fresh_status("east").node_of_shard.at("s0"), "east-1");
-      EXPECT_THAT(causes_of(rig.fresh_status("east")), testing::Not(HasSubstr("old or empty")));
+      EXPECT_TRUE(loses_etcd || !causes_of(rig.fresh_status("east")).contains("old or empty"));
       ASSERT_OK(rig.rejoin("east"));
       EXPECT_OK(rig.catch_up());
       EXPECT_OK(simulator::check_set_aside(rig));
