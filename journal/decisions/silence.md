@@ -34,4 +34,7 @@ From `strace` of the heir, which slows it, with a round trip of 35 ms to the sta
 | Wait for the dead owner, as one of its two peers | 0.3 |
 | Greet the standby. It refuses once, to store the owner, and each call costs a handshake | 1.0 |
 
-The guess had been two waits for the dead owner. There was one.
+The guess had been two waits for the dead owner. There was one. The vote ended the greeting, and an heir no longer waits for one silent peer.
+
+A client that asks `tidemark exports` then still took 7.1 s to find the heir of a frozen host, against 5.6 s for a killed one. Each call waited 1 s for the frozen node, or 10 s if it met the heir starting.
+It now waits 0.2 s at first, and looks again before it settles down to the long wait.

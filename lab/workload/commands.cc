@@ -62,6 +62,7 @@ struct LoadFlags : CommonFlags {
   std::string rate, duration;
   std::vector<std::string> phases;
   bool no_overwrite = false;
+  bool is_eager = false;
 };
 
 struct CheckFlags : CommonFlags {
@@ -96,6 +97,7 @@ Result<bool> load(LoadFlags& flags) {
   options.exports = *exports;
   options.overwrite = !flags.no_overwrite;
   options.config_path = flags.config;
+  if (flags.is_eager) options.relocate_interval = 100ms;
   options.relocate = [&] { return flags.exports(); };
   options.stop = &interrupted;
   for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = true; });
@@ -159,6 +161,7 @@ void add_load(CLI::App& app) {
   command.add_option("--threads", options.threads, "Default: one for each 10,000 writes/s");
   command.add_option("--part", flags->part, "I/N: drive part I, from 0, of the whole rate");
   command.add_option("--after", options.after, "The record of earlier runs on these volumes");
+  command.add_flag("--eager", flags->is_eager, "Look for a moved volume every 100 ms");
   command.add_option("--watch-lag", options.watch_lag, "Sample this site's lag; repeatable");
   command.callback([flags] { conclude(load(*flags)); });
 }

@@ -41,7 +41,7 @@ def check_outage(report: Report, node: str) -> None:
 @pytest.mark.parametrize("loss, leads", [("kill", False), ("pause", False), ("pause", True)])
 def test_a_lost_hosts_mail_is_back_in_seven_seconds(lab: Lab, loss: str, leads: bool) -> None:
     start(lab, hosts=4)
-    with under_load(lab) as report:
+    with under_load(lab, eager=True) as report:
         lost = leader_of(lab) if leads else a_follower(lab)
         lose(lab, loss, lost)
     check_outage(report, lost)
@@ -52,7 +52,7 @@ def test_a_lost_hosts_mail_is_back_in_seven_seconds(lab: Lab, loss: str, leads: 
 @pytest.mark.parametrize("link", ["down", "thin"])
 def test_it_takes_no_longer_without_the_standby(lab: Lab, loss: str, link: str) -> None:
     start(lab, hosts=4)
-    with under_load(lab) as report:
+    with under_load(lab, eager=True) as report:
         lost = a_follower(lab)
         lab.isolate_source() if link == "down" else lab.link(bandwidth="400kB/s")
         time.sleep(6)

@@ -41,14 +41,18 @@ const std::string& node_for(const config::Config& config, const status::SiteStat
 }
 
 // A node that hangs is not awaited if its shards are stood in for or handed over: its clients are
-// looking for them.
+// looking for them. The later looks outlast an election, or the start of an heir.
 status::Answers ask(Session& session, const std::string& site) {
   const config::Config& config = session.config();
-  if (config.source_copies > 1) {
+  for (const Nanos patience : {200ms, 400ms, 1000ms, 1000ms}) {
+    if (config.source_copies == 1) break;
     status::Survey hasty(session.env(), config, site, 0ns);
-    auto answers = session.await<status::Answers>([&](auto done) { hasty.ask_afresh(done); });
+    auto answers =
+        session.await<status::Answers>([&](auto done) { hasty.ask_afresh(done, patience); });
     const status::SiteStatus status = summarize(config, site, answers);
     if (status.role == wire::Role::kSource && status.absent_shards.empty()) return answers;
+    const bool is_source = status.role == wire::Role::kSource || answers.nodes.empty();
+    if (!is_source || answers.silent.empty()) break;
   }
   return session.desk().ask(site);
 }

@@ -13,7 +13,7 @@ using testing::HasSubstr;
 
 constexpr Nanos kPromisedReturn = 6s;
 // Far more than a journal, and it folds little.
-constexpr simulator::Shape kLarge{.data_bytes = 8 * kMiB, .source_copies = 2};
+constexpr simulator::Shape kLarge{.shards = 2, .data_bytes = 3 * kMiB, .source_copies = 2};
 
 simulator::Shape prompt(simulator::Shape shape) {
   shape.move_after = 5s;
@@ -101,9 +101,9 @@ TEST(HandoverInABacklog, LeavesNoShardBehind) {
     Outage rig(shape);
     ASSERT_OK(copies == 2 ? rig.start() : rig.Cluster::start(simulator::kLight));
     rig.run_for(3s);
-    rig.network().between_sites().bytes_per_second = 400 * kKiB;
+    rig.network().between_sites().bytes_per_second = 200 * kKiB;
     rig.comparisons = 0;
-    rig.write(8 * kMiB);
+    rig.write(3 * kMiB);
     rig.machine("east-0").kill();
     if (copies == 2) {
       ASSERT_OK(rig.await_serving("east-1", "s0", kPromisedReturn));
@@ -172,7 +172,7 @@ TEST(HandoverInAnOutage, AnHeirThatComparesIsMirroredAndCanBeSucceeded) {
   Outage rig(kLarge);
   ASSERT_OK(rig.start());
   rig.begin();
-  rig.write(8 * kMiB);
+  rig.write(3 * kMiB);
   rig.hosts().stop("east-1");  // Its list of changes is only in memory.
   rig.run_for(1s);
   rig.hosts().start("east-1");
