@@ -26,7 +26,8 @@ class RestoreFromCopies : public CopiesRig {
     group.start("east-0");
     run_for(5s);
   }
-  void lose_the_standbys_disks_and_the_owners() {
+  void lose_the_standbys_disks_and_the_owners(bool may_hand_over = false) {
+    if (!may_hand_over) group.file.failover.move_after.reset();
     start_all();
     ASSERT_OK(write("east", "s0.log", mail));
     empty_the_disk_of("west-0");
@@ -51,6 +52,9 @@ class RestoreFromCopies : public CopiesRig {
     EXPECT_TRUE(read("east", volume + "@stale") == mail);
     admin::Desk desk = group.desk();
     ASSERT_OK(admin::attach(desk, "east", {database}, true));
+    expect_everywhere(volume);
+  }
+  void expect_everywhere(const std::string& volume) {
     ASSERT_OK(group.await_protection());
     run_for(5s);
     EXPECT_TRUE(read("east", volume) == mail);
@@ -79,6 +83,7 @@ class RestoreFromCopies : public CopiesRig {
 
 // restore-from-the-local-copy
 TEST_F(RestoreFromCopies, TheLocalCopyGivesAShardWhoseFirstCopyHasNotCrossed) {
+  group.file.failover.move_after.reset();
   adopt_an_archive();
   start_all();
   ASSERT_FALSE(group.look("west").is_promotable);
@@ -189,6 +194,19 @@ TEST_F(RestoreFromCopies, ALocalCopyThatIsBeingComparedGivesWhatItHasAsAMix) {
   EXPECT_THAT(error_of(admin::attach(desk, "east", {"archive"}, true)),
               HasSubstr("--even-if-mixed"));
   EXPECT_OK(admin::attach(desk, "east", {"archive"}, true, /*takes_a_mix=*/true));
+}
+
+TEST_F(RestoreFromCopies, IsNeedlessIfTheLocalCopyInheritsWhatTheStandbyHasLost) {
+  lose_the_standbys_disks_and_the_owners(true);
+  expect_everywhere("s0.log");
+}
+
+TEST_F(RestoreFromCopies, IsNeedlessIfTheLocalCopyInheritsWhatHasNotCrossed) {
+  adopt_an_archive();
+  start_all();
+  replace_the_owner();
+  group.world.network().between_sites().bytes_per_second = 100 * kMiB;
+  expect_everywhere("archive");
 }
 
 TEST_F(RestoreFromCopies, ASilentLocalCopyIsNotTakenForAnEmptyOne) {
