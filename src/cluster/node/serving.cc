@@ -112,7 +112,9 @@ std::string Serving::bar_to_handover() const {
   }
   if (std::string doubt = copy_.disk.mender().doubt_of_local_copy(); !doubt.empty()) return doubt;
   if (volumes_->is_changing() || !state().unzeroed().empty()) return "its volumes are changing";
-  if (state().awaits_its_kin()) return "it is new, and waits for the rest of its databases";
+  if (!state().new_volumes().empty()) {
+    return "volume " + state().new_volumes(0) + " is new, and waits for the rest of its database";
+  }
   // Last, as the leader may lift it.
   return wire::feeds_second_copies(copy_.record, copy_.node.site) ? takeover::kBarUntilRejoin : "";
 }
