@@ -32,10 +32,12 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Handing a shard over](decisions/handover.md)
 - [Asking the second mirror, and going alone](decisions/hedging.md)
 - [Drills, verify and history](decisions/history.md)
+- [A surge waits at the sources, oldest first](decisions/horizon.md)
 - [JSON and exit codes](decisions/json.md)
 - [The lab's network](decisions/lab-link.md)
 - [The layout of the tree](decisions/layout.md)
 - [The lease: an old owner answers nothing](decisions/lease.md)
+- [Linking, the allocator, and profile-guided builds](decisions/linking.md)
 - [Local copies](decisions/local-copies.md)
 - [The manual](decisions/manual.md)
 - [Block devices and targets](decisions/map.md)
@@ -52,7 +54,9 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [One unpacking, sync and ack for each cut](decisions/one-sync-a-cut.md)
 - [Writing volumes back at a steady pace](decisions/paced-writeback.md)
 - [Pacing: a busy link, a short queue, the oldest cycle first](decisions/pacing.md)
+- [The period of cuts](decisions/period-of-cuts.md)
 - [Placement, and racks](decisions/placement.md)
+- [Cuts that are placed afterwards](decisions/placing-cuts.md)
 - [Problem codes](decisions/problem-codes.md)
 - [What "promotable" must know](decisions/promotable.md)
 - [Deciding a promotion once](decisions/promotion.md)
@@ -66,9 +70,11 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Rolling one database back](decisions/rollback.md)
 - [Second copies after a promotion](decisions/second-copies-after-promotion.md)
 - [The second copy at the target](decisions/second-copy.md)
+- [A write's way through its own host](decisions/serving.md)
 - [Set-up and packaging](decisions/setup.md)
 - [A shard's life, and the judge of its disk](decisions/shard-states.md)
 - [Shipping, the backlog's place, and commit](decisions/shipping.md)
+- [Leaving a standby copy that has gone silent](decisions/silent-standby.md)
 - [The simulator does what operators do](decisions/simulated-operators.md)
 - [Checking every cut in a simulated group](decisions/simulator.md)
 - [What gives way on a full disk](decisions/snapshots-on-a-full-disk.md)
@@ -80,9 +86,11 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Keeping cuts going without a source node](decisions/takeover.md)
 - [Transport: filling a long link from the loop that also serves NBD](decisions/transport.md)
 - [Two images](decisions/two-images.md)
+- [Three nodes vote on who owns a shard](decisions/votes.md)
 - [Who gives the site-wide answer](decisions/watch.md)
 - [A way back that destroys nothing](decisions/way-back.md)
 - [Who may write when a name has two users](decisions/who-may-write.md)
+- [Background work and a full machine](decisions/yielding.md)
 
 ## Measurements
 
@@ -292,6 +300,8 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N146: moving both standby copies in turn ended the history, unsaid](bugs/moving-copies-ends-the-history.md)
 - [A link that drops large packets passes for a backlog now and then](bugs/mtu-black-hole-passes-for-a-backlog.md)
 - [N1: an adopted namesake on a host that missed the removal](bugs/n01-namesake-after-a-missed-removal.md)
+- [N164: slow commits fell ever further behind the cuts](bugs/n164-commits-fall-behind.md)
+- [N165: slow disks left etcd without a leader](bugs/n165-slow-etcd-disks.md)
 - [N23: losing the first rack silenced the site's alerts](bugs/n23-one-rack-silences-alerts.md)
 - [N24: a dead source's databases were not called down](bugs/n24-dead-source-looks-served.md)
 - [N25: a database on two hosts was started on both](bugs/n25-split-database-on-both-hosts.md)
@@ -457,7 +467,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [W42 and S31: the seeds that failed in a sweep of 20,000](bugs/simulated-seeds.md)
 - [A reload committed cuts on one standby copy](bugs/slow-catch-up-of-small-writes.md)
 - [On a slow disk, a drill of a kept point ended as it began](bugs/slow-disk-ends-a-drill-of-a-point.md)
-- [A site that is slow all over keeps no leader (N136)](bugs/slow-site-keeps-no-leader.md)
+- [A site that is slow all over kept no leader (N136)](bugs/slow-site-keeps-no-leader.md)
 - [A smaller adopted volume under a removed one's name stopped both standby copies](bugs/smaller-volume-of-a-removed-name.md)
 - [A snapshot could not be made just after a pause of the commits](bugs/snapshot-held-behind.md)
 - [N145: `snapshot create` deleted a snapshot of the same name](bugs/snapshot-replaced-after-a-removal.md)
