@@ -7,9 +7,10 @@ namespace {
 
 constexpr std::uint64_t kWindowBytes = 768 * kKiB;  // Keeps each turn of the loop short.
 constexpr std::uint64_t kRecentBytes = 24 * kMiB;   // The journal keeps more than this in memory.
-// From an answer to the next tick after this. It shows that an idle shard lives, and trims its
-// tail.
+// From an answer to the next tick after this. A ping shows that an idle shard lives, and trims its
+// tail. Runs do both, so a busy one pings only to hear the keeper's loop.
 constexpr Nanos kPingInterval = 150ms;
+constexpr Nanos kBusyPingInterval = 1s;
 constexpr Nanos kLeastLeaseLeft = 1s;
 // Another neighbour costs little, and until there is one a takeover would need this silent one.
 constexpr int kMostUnansweredTicks = 6;
@@ -162,7 +163,9 @@ void Link::tick() {
   if (!is_open() || awaits_pong_) return;
   // A suspend, or a stall before the answer was read, has used up some of the lease.
   const bool is_lease_ending = leased_until_ < env_.clock.boot() + kLeastLeaseLeft;
-  if (is_lease_ending || env_.clock.steady() >= next_ping_) ping();
+  const bool is_due =
+      env_.clock.steady() >= next_ping_ || env_.clock.boot() - pinged_at_ >= kBusyPingInterval;
+  if (is_lease_ending || is_due) ping();
 }
 
 void Link::ask_for_the_round() {
@@ -216,6 +219,7 @@ Status Link::on_ack(ByteView bytes) {
   if (std::max(ack.received, ack.end) > sent_.value_or(Lsn{}) || ack.round > asked_for_) {
     return fail("{}", kNonsense);
   }
+  if (ack.received > received_) next_ping_ = env_.clock.steady() + kPingInterval;
   received_ = std::max(received_, ack.received);
   end_ = std::max(end_, ack.end);
   vouched_for_ = std::max(vouched_for_, ack.round);

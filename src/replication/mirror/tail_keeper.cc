@@ -165,6 +165,9 @@ void TailKeeper::watch_writers() {
   bool has_news = false;
   for (auto& [id, kept] : tails_) {
     if (!kept.writer || !kept.heard_at) continue;
+    const Lsn received = kept.tail->reach().received;
+    if (std::exchange(kept.heard_up_to, received) != received)
+      kept.heard_at = pulse_.running_time();
     const bool is_silent =
         pulse_.running_time() - *kept.heard_at >= kShortestSilence && !pulse_.is_starved();
     has_news |= std::exchange(kept.is_silent, is_silent) != is_silent;

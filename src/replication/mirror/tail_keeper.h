@@ -47,7 +47,7 @@ class TailKeeper {
   void set_site_nodes(std::set<std::string> nodes) { site_nodes_ = std::move(nodes); }
   bool has_loaded() const { return has_loaded_; }  // Until then it may have any fenced tail.
   std::vector<std::uint64_t> orphans() const;
-  // Of the writers that have hung up, or have missed two pings.
+  // Of the writers that have hung up, or have sent no run and missed two pings.
   std::vector<Silence> silences() const;
   std::vector<proto::Tail> fenced_tails_of(const std::string& shard) const;  // Without runs.
   // Some runs from `from` on, and few past `to`. `done` may run before the call returns, or never
@@ -64,6 +64,7 @@ class TailKeeper {
     enum { kInMemory, kSaving, kSaved } place = kInMemory;
     std::vector<wire::CallerId> fencers;  // Waiting until it is saved.
     std::optional<Nanos> heard_at;        // From its writer. A running time.
+    Lsn heard_up_to{};
     bool is_silent = false;
     std::unique_ptr<Intake> intake;
     // What the writer was told.
