@@ -108,7 +108,7 @@ TEST_F(Move, TakesTheShardsOfANodeThatWasStopped) {
 }
 
 TEST_F(Move, ThatIsRefusedEndsNoClient) {
-  start();
+  start(false, 2);  // Only a site of two needs the link.
   const auto client = open("east-0", "s0.log").value();
   cluster_->network().partition("east", "west");
   cluster_->run_for(15s);
