@@ -1,3 +1,4 @@
+#include "store/staging_growth.h"
 #include "store/tests/rig.h"
 
 namespace tidemark::store {
@@ -158,6 +159,24 @@ TEST_F(Applying, StagingDrainsThoughRecordsNeverStopRushingIn) {
   }
   ASSERT_TRUE(has_staged);
   EXPECT_EQ(read_file("/shard/volumes/data", 0, 1), "x");
+}
+
+TEST(StagingGrowth, IsToldOfAfterAMinuteAndUntilItStops) {
+  StagingGrowth growth;
+  Nanos now{};
+  std::uint64_t bytes = kMiB;
+  const auto run_for = [&](Nanos time, int bytes_a_second) {
+    for (const Nanos end = now + time; now < end; now += 1s)
+      growth.note(bytes += bytes_a_second, now);
+    return growth.has_lasted(now);
+  };
+  EXPECT_FALSE(run_for(55s, 100));
+  EXPECT_TRUE(run_for(10s, 100));
+  EXPECT_FALSE(growth.has_lasted(now + 40s));  // The applier stands still, which is told otherwise.
+  EXPECT_FALSE(run_for(40s, -100));
+  EXPECT_TRUE(run_for(80s, 100));
+  growth.note(0, now);
+  EXPECT_FALSE(growth.has_lasted(now));
 }
 
 TEST_F(Applying, FullDiskPausesItUntilSpaceIsFreed) {
