@@ -31,6 +31,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The group holds its config](decisions/group-config.md)
 - [Handing a shard over](decisions/handover.md)
 - [Asking the second mirror, and going alone](decisions/hedging.md)
+- [An heir ships what the standby lacks](decisions/heir-ships.md)
 - [Drills, verify and history](decisions/history.md)
 - [A surge waits at the sources, oldest first](decisions/horizon.md)
 - [JSON and exit codes](decisions/json.md)
@@ -74,6 +75,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Set-up and packaging](decisions/setup.md)
 - [A shard's life, and the judge of its disk](decisions/shard-states.md)
 - [Shipping, the backlog's place, and commit](decisions/shipping.md)
+- [Noticing a silent host](decisions/silence.md)
 - [Leaving a standby copy that has gone silent](decisions/silent-standby.md)
 - [The simulator does what operators do](decisions/simulated-operators.md)
 - [Checking every cut in a simulated group](decisions/simulator.md)
@@ -281,6 +283,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The lab could not mount an XFS again after a power cut](bugs/lab-cannot-mount-xfs-again.md)
 - [Several `detach` runs at once removed every member](bugs/last-member-is-detached.md)
 - [Leads that nobody has followed](bugs/leads.md)
+- [One host that was left behind barred every handover](bugs/left-behind-host-bars-handovers.md)
 - [With one host left behind, no database was backed up](bugs/left-behind-host-bars-the-backup.md)
 - [Local copies were neither verified nor reported (N20, K24)](bugs/local-copies-go-unchecked.md)
 - [A local copy gets an added volume only as fast as the link](bugs/local-copy-waits-for-the-link.md)
@@ -483,6 +486,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A stale standby node that refills etcd undoes a detach (N92)](bugs/stale-node-undoes-a-detach.md)
 - [An order that had stalled acted on what its plan never saw (K12, N62)](bugs/stalled-orders.md)
 - [A dead host's backlog ignores the cap (N77)](bugs/stand-in-ignores-the-cap.md)
+- [A mirrored host that died in a backlog was left behind](bugs/stand-in-is-left-behind.md)
 - [A starved standby copy kept the stream, and held the whole image back](bugs/starved-copy-keeps-the-stream.md)
 - [`status` buried the wait for `confirm` (K37)](bugs/status-buries-the-wait-for-confirm.md)
 - [An old owner that stepped down zeroed an adopted file](bugs/stepping-down-wipes-an-adopted-file.md)
