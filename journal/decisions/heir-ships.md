@@ -8,7 +8,7 @@ Also, a shard went alone once the standby lacked 64 journals of it, and then the
 
 ## Compare, or keep a list?
 
-`experiments/heir-compares/measure.py`, once each, on a busy machine. One volume of 256 GiB on XFS, with every page of checksums in use. The nodes' caches were dropped, but the
+`experiments/heir-compares/catch_up.py`, once each, on a busy machine. One volume of 256 GiB on XFS, with every page of checksums in use. The nodes' caches were dropped, but the
 devices' own files were not. A round trip of 35 ms. An owner without its list of changes stood for the heir.
 
 | After 150,000 scattered pages | Compares, s | Until the image is current, s |

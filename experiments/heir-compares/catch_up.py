@@ -1,6 +1,6 @@
 """How long a shard holds the image back when it must compare trees, and when it has a list.
 
-usage: PYTHONPATH=tests python3 measure.py GIB WRITES compare|list|handover
+usage: PYTHONPATH=tests python3 catch_up.py GIB WRITES compare|list|handover
 
 One host takes WRITES scattered pages with the link down, and is killed. `list` starts it again.
 `compare` first removes its list of changes, which leaves it as an heir without one would be.
