@@ -289,6 +289,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A local copy gets an added volume only as fast as the link](bugs/local-copy-waits-for-the-link.md)
 - [A volume that a promotion lost came back blank under its old export name](bugs/lost-volume-keeps-its-name.md)
 - [The manual was wrong, silent or at odds with itself (N54)](bugs/manual-at-odds-with-itself.md)
+- [A volume with many holes backed up slowly (N169)](bugs/many-holes-back-up-slowly.md)
 - [With 14 shards on a host, a small backlog ends the mirrors (N76)](bugs/many-tails-fill-the-mirror.md)
 - [The mapper deletes the links of an LVM group named `tidemark` (N88)](bugs/mapper-deletes-lvm-links.md)
 - [The mapper forgot a stop that systemd had not heard](bugs/mapper-forgets-a-stop.md)
@@ -325,6 +326,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A used-up `fs.aio-max-nr` halts no shard (K39)](bugs/no-aio-context.md)
 - [K51: nothing commits while either site's etcd has no majority (open)](bugs/no-commit-without-etcd.md)
 - [A shard has no mirrors after its volumes change (K52)](bugs/no-mirrors-after-a-change-of-volumes.md)
+- [A shard stopped for lack of space with 70 GB free (N168)](bugs/no-space-with-room-left.md)
 - [A source node cannot start on a full XFS (N59)](bugs/no-start-on-a-full-xfs.md)
 - [A spanning database could not go home](bugs/no-way-home.md)
 - [O7: a forgotten handover set answered writes aside](bugs/o07-forgotten-handover.md)
@@ -572,4 +574,5 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [`promote --image whole` left a database at two moments](bugs/whole-image-parts-a-database.md)
 - [N175: a host that woke from a freeze said that it served](bugs/woken-host-says-it-serves.md)
 - [Plain writes overflowed the superblock](bugs/writes-overflow-the-superblock.md)
+- [A source's writes stopped for seconds behind one checkpoint (N166)](bugs/writes-stop-behind-a-checkpoint.md)
 - [N148: a wrong wall clock ended snapshots](bugs/wrong-clock-ends-a-snapshot.md)
