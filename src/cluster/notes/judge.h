@@ -5,7 +5,7 @@
 //   the evidence                                                         | verdict
 //   ---------------------------------------------------------------------|--------
 //   anyone knows of a position that it lacks and cannot get back         | lost
-//   a peer is silent, for under 0.3 s                                    | wait
+//   a peer is silent, for under 0.3 s; an heir does without one          | wait
 //   it has just been promoted, and etcd has answered or is given up on   | serve
 //   etcd is silent                                                       | wait
 //   a copy is silent, for under 5 s; 1 s if the other copy vouches       | wait
@@ -61,6 +61,7 @@ struct Disk {
   bool is_home = false;
   // Its site was promoted, has had no standby since, and has just been confirmed by the operator.
   bool is_of_a_confirmed_promotion = false;
+  bool has_just_inherited = false;  // So one of its peers is the old owner, and may be dead.
 };
 
 struct Evidence {

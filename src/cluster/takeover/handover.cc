@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::uint32_t kMostUnaskedInARow = 2;  // There and back.
 constexpr Nanos kRest = 10min;                   // It ends a row.
+constexpr Nanos kShortestSilence = 1s;           // A crowded machine pauses for less.
 
 std::uint32_t unasked_in_a_row(const wire::Owner& owner, Nanos wall_time) {
   const std::int64_t now = wall_time / 1s;
@@ -66,7 +67,12 @@ std::string obstacle_to_handover(const mirror::ShardKey& seal, const Estate& est
   if (!estate.why_local_copy_lacks_it.empty()) {
     return "its local copy lacks its last writes: " + estate.why_local_copy_lacks_it;
   }
-  if (!estate.why_standby_lacks_it.empty() && rule_holds("hand-over-a-committed-seal")) {
+  if (estate.is_standby_past_it && rule_holds("no-handover-from-behind-the-standby")) {
+    return "the standby holds later writes than its seal";
+  }
+  const bool awaits_standby = !heir_terms.needs_no_standby() || estate.may_standby_have_it_soon;
+  if (!estate.why_standby_lacks_it.empty() && awaits_standby &&
+      rule_holds("hand-over-a-committed-seal")) {
     return "the standby has not committed its last writes: " + estate.why_standby_lacks_it;
   }
   if (!estate.heir) return estate.local_copy + " has not said that it can serve";
@@ -93,6 +99,11 @@ std::string why_handovers_rest(const wire::Owner& owner, Nanos wall_time) {
     return "";
   }
   return fmt::format("it was handed over and back less than {} minutes ago", kRest / 1min);
+}
+
+Nanos longest_silence(std::optional<Nanos> move_after) {
+  if (!move_after || !rule_holds("seal-in-time-for-the-handover")) return Nanos::max();
+  return std::max(kShortestSilence, *move_after - mirror::kLeaseOutwait);
 }
 
 // An owner that seals its own shard has stopped answering by then.
