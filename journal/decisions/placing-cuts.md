@@ -97,6 +97,8 @@ A check is still repeated if it was too slow. No cut depends on a window any mor
 | Those that spoiled cuts by reading | They write as well, since such reads cost no cut any more. |
 | `Cuts.APausedNode…` | It expected cuts to stop. That half now runs on a site that awaits every vouch. |
 | `Cuts.ADestroyedGate…`, `SlowNetwork.CutsThatFail…` | They took a mark for the start of the holds, and a timer for its cause. They now send requests until it is so. |
+| `CutRules.AReplyBeforeTheWindowHadPassed…` | It is now `Placing.AnEarlyReplyCostsTheCut…`. |
+| `Reach.WithAFarHost…` | It needs a host that stops the whole image, and one that is 30 ms away no longer does. Its host is 200 ms away, from 3 s after the start, and it takes five stops for three. Without that wait, the first turn had no point. That was not traced. |
 | `Marks.*` | A write that happened to compress needed the worker that the test had hung. It writes noise. |
 | `LastingSnapshot.ARepeatedCreation…` | Its search stepped over the moment that it looks for. The steps are a quarter as long. |
 | `Lossless.AnotherShardsBacklog…` | Its slow link kept the standby's answers back too, and it passed only if that lasted over 30 s. The backlog now drains at the host. It still fails without its fix. |

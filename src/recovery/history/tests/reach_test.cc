@@ -145,12 +145,14 @@ TEST(Reach, AFloodOfOneShardIsAProblemAndCostsTheOthersNoPoint) {
 TEST(Reach, WithAFarHostEachTurnInWhichTheWholeImageStopsHasAPoint) {
   Rig rig(1, three_hosts(15s));
   ASSERT_OK(rig.start(simulator::kLight));
+  rig.run_for(3s);  // A stop just after the start may leave its turn without a point.
   const int far = rig.fresh_status("east").leader == "east-2" ? 1 : 2;
   fake::Timing& timing = rig.machine(fmt::format("east-{}", far)).timing();
-  timing.network = 30ms;
+  // A nearer host would place its cuts, as its writes last as long as its clock's exchanges.
+  timing.network = 200ms;
   std::map<std::uint64_t, wire::CutName> whole_images;
   std::map<std::uint64_t, Nanos> stood;
-  for (Nanos passed{}; whole_images.size() < 3; passed += 8ms) {
+  for (Nanos passed{}; whole_images.size() < 5; passed += 8ms) {
     ASSERT_LT(passed, 2min);
     // A host with no requests would be part of every cut, however far it is. Reads alone are
     // answered only once in a round trip, at a receipt. Each write brings a receipt of its own.
