@@ -200,7 +200,8 @@ void Primary::on_home() {
           [this] { return sender_ && sender_->is_held_by_the_link(); },
           [this] { site_->station().note_keeping_up(); },
           [this] { return local_feed_ ? local_feed_->needs_from() : std::nullopt; },
-          [this] { return heir_terms(); }, [this] { return may_have_an_heir(); },
+          [this] { return heir_has(); }, [this] { return heir_terms(); },
+          [this] { return may_have_an_heir(); },
           [this] { return site_->station().has_word_for_etcd(); },
           [this](const wire::Epoch& later) { events_.on_higher_epoch(later); },
           [this] { return gate_.answerable(); }, [this] { events_.on_claimed(); }});

@@ -11,6 +11,9 @@ namespace {
 using mirror::ShardKey;
 using testing::HasSubstr;
 
+constexpr simulator::Shape kSiteOfTwo{
+    .east_nodes = 2, .shards = 1, .source_copies = 2, .mirrors = config::Mirrors::kOn};
+
 std::string refusal_of(const Status& outcome) { return outcome ? "" : outcome.error().message; }
 
 // an-heir-renames-its-volumes
@@ -192,8 +195,8 @@ TEST(Handover, OutwaitsTheLeaseAlsoWhenOrdered) {
 }
 
 // hand-over-a-committed-seal
-TEST(Handover, WaitsForTheStandbyAndSaysSo) {
-  HandoverRig rig;
+TEST(Handover, InASiteOfTwoWaitsForTheStandbyAndSaysSo) {
+  HandoverRig rig(1, kSiteOfTwo);
   ASSERT_OK(rig.start());
   rig.network().partition("east", "west");
   rig.run_for(3s);
@@ -238,7 +241,7 @@ TEST(Handover, WaitsForAnHeirWhoseDiskIsNearlyFull) {
 }
 
 TEST(Handover, ThatIsLateLeavesTheShardAndItsNamesAsTheyWere) {
-  HandoverRig rig;
+  HandoverRig rig(1, kSiteOfTwo);
   ASSERT_OK(rig.start());
   rig.network().partition("east", "west");
   ASSERT_OK(rig.order());
