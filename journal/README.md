@@ -333,6 +333,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A backup of the old source was carried back over later writes](bugs/old-backup-is-carried-back.md)
 - [An old export name opened on other data](bugs/old-export-names-open-on-other-data.md)
 - [A refused start on an old data folder zeroed an adopted volume](bugs/old-folder-zeroes-adopted-volume.md)
+- [A replaced host shrank a volume of the standby's image](bugs/old-host-shrinks-the-image.md)
 - [One bad block ends a shard's salvage](bugs/one-bad-block-ends-the-salvage.md)
 - [One fault in the file of mark keys lost keys, and brought the public one](bugs/one-file-of-mark-keys.md)
 - [Open bugs, worst first](bugs/open.md)
