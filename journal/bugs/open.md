@@ -8,7 +8,8 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N177 | By reading: a volume that is [added to a shard which commits leave out](../decisions/config-of-a-cut.md) does not hold the standby to that config. If the source is lost before the standby has it, the rest of that database passes for whole. | None yet |
+| N186 | By reading: a replaced host's [stale layout](old-host-shrinks-the-image.md) that only lacks a later volume or restore is still taken by the standby, until the right host calls. | None yet |
+| N187 | By reading: [an heir](../decisions/heir-ships.md) takes any position of the standby before its seal for its own. A site that went back as a whole, was told `confirm`, and lost a host in the same outage would overwrite the standby unwarned. | None yet |
 | N149 | Where clients write, as on a promoted site, [a full disk](full-disk-ends-a-snapshot.md) still ends the oldest named snapshot on that copy, since writes may not wait for it. | None: it is the chosen trade |
 | K26 | Under a plain name, [a dead client's delayed write](../decisions/who-may-write.md) can still land through a proxy, if its successor is behind one too, has only read or has left. The node cannot tell, and `@exclusive` ends it. | None: no fix can exist |
 | K16 | [Another group's folder](shard-of-another-group-is-promoted.md) passes if nobody who answers contradicts it: one from before the upgrade, or a promoted trial's beside an empty etcd. | None yet |
@@ -21,7 +22,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N183 | On 864ac833, seed 100200248 `--with rollback` ends with "the local copy of s0 is wrong on west-1". It is not traced. | None: seeds move with the code |
 | N93, N96 | [Three failures](seeds-from-95000001.md) whose seeds or builds were not recorded, so they cannot be replayed: twice "cut N is committed, but no disk holds it" in a rejoin, and an abort in `store/applier.cc`. | None |
 | N114 | [Two seeds](seeds-from-93000001.md) `--with rollback remove-host add-host` failed: 1044, by reading through the oracle's fault, and 1054, which never ended. Neither was replayed. | None: seeds move with the code |
 
@@ -29,7 +29,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N182 | In a site of one or two nodes, [the reported lag](../measurements/costs-of-format-4.md) is about 60 ms too large on a link of 35 ms, and `status` that much slower. | None yet |
 | N163 | A reload that is refused for a new home advises a switchover, which does not help. | None yet |
 | N172 | A dead source site raises no alert that a dead link does not. | None yet |
 | N174 | Small wrong reports. Plain `status` can hide the line that says why there is no handover. `move` of a dead host gives up after 10 s in a backlog, though the manual says that it waits. `drill start --at` lists volumes that were added later. etcd's CORRUPT alarm is ignored. | None yet |
@@ -54,26 +53,25 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N113 | A failover can put a database's two shards [on two hosts](n25-split-database-on-both-hosts.md). Neither starts it, and it cannot be moved until the rejoin. | `test_a_failover_keeps_a_database_on_one_host` |
 | N125 | A dead host's handover that falls [within a reload that moves its copy](move-beside-a-reload.md) leaves the shard unserved. | `test_a_host_that_dies_within_a_reload_that_moves_its_copy_is_handed_over` |
 | N127 | [A switchover beside a reload](reload-beside-a-switchover.md) can give a shard to the copy that the reload is giving up, and nobody serves it. | `test_a_switchover_chooses_no_copy_that_a_reload_gives_up` |
-| N140 | If a reload to `source_copies = 1` meets a handover and the standby then restarts, it [refuses the heir](seeds-from-95000001.md) until that is reloaded back. | `AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby` |
-| N142 | Amid such a reload, an owner whose local copy is away [waits](seeds-from-95000001.md) for the new config, or for `confirm`. | `AShardGoesAloneWhileOnlyTheStandbyHasEndedLocalCopies` |
 | N122 | After both sites restart, as in an upgrade, [all mail waits for `confirm`](waits-that-the-site-cannot-end.md) if one of two standby nodes is dead. | `test_a_source_serves_after_a_restart_with_a_dead_standby_node` |
 | N36 | A superblock that was [copied with reflinks](journal-shares-its-blocks.md) stops its shard while no block at all is free. | `test_a_shard_outlasts_a_full_disk_after_its_superblock_was_copied` |
 | N59 | A source node's first start after the upgrade [fails on a full XFS](no-start-on-a-full-xfs.md). | `test_an_upgraded_source_node_starts_on_a_full_xfs` |
 | N38 | [A dead host's shard](dead-hosts-bar-outlasts-its-reason.md) is never handed over if the host died before a rejoin with `start_unconfirmed`, in a switchover that was then cancelled, or with a bar that 0.2.0 wrote. | `test_a_host_that_may_start_unconfirmed_is_handed_over_after_the_rejoin` |
 | K35 | By reading, a reload that removes a shard [waits on the loop](u06-role-changes-block-the-loop.md) for its store's jobs. A copy that takes an adopted file reads a folder there. All the node's shards wait, for ever on a hung disk. | `test_a_copy_takes_an_adopted_file_off_the_loop` |
-| K37 | With the link down, writes wait for `confirm` after a shard restarts with its local copy away, and just after a handover. So they do after the whole site restarts, which must stay: it may have been deposed. | `test_a_restarted_shard_writes_without_the_link_and_its_local_copy` |
+| K37 | With the link down, writes wait for `confirm` after the whole site restarts. That must stay: it may have been deposed. | None: no fix can exist |
 | K36 | A host's requests wait if both its mirrors and the source's etcd are down, even while the link is up. | `test_a_host_writes_without_its_mirrors_and_etcd` |
-| K63 | There is no handover while the link is down or has a backlog, or before a rejoin ends. No third copy is made. | `test_a_dead_hosts_shard_is_handed_over_without_the_link` |
+| K63 | There is no handover before a rejoin ends, nor in a site of two nodes while the link is down or behind. No third copy is made. | None yet |
 | K44 | A node's crash within [the freeze of a growth](growth-hangs-the-mapper.md) gives that kernel device errors instead of a pause. | `test_a_device_waits_through_a_crash_as_it_grows` |
 | K43 | A node that 0.1.0 started on an empty disk, and that was stopped at once, [waits for the file that its log names](upgrade-with-a-lost-disk.md) after the upgrade, and is not called lost. | `test_a_disk_that_was_lost_just_before_the_upgrade_is_called_lost` |
 | K42 | [Sixty hosts that start on four cores](g08-redial-storm.md) take over 2 min. | `test_sixty_hosts_start_on_four_cores` |
 | N178 | A switchover to a standby that [waits for disk space](../reviews/attacks-on-full-disks-and-upgrades.md) stops all writes for 20 s, and is called off. It looks only at the state, which is `streaming` until a journal is full. | None yet |
 | N179 | A source that restarts as a whole can [need `confirm`](w33-unconfirmed-source.md) for no reason, if the standby's etcd has just restarted and one of its nodes holds no shard. | None yet |
-| N184 | On 864ac833, seed 100000899 fails a request with "the shard is starting again", which no fault excuses. It is not traced. | None: seeds move with the code |
-| N158 | One host that is left behind bars every handover and move. | None yet |
-| N160 | A busy mirrored host that dies in a backlog is left behind, so a disaster forces a choice of images. | None yet |
-| N166 | On large, cold volumes a source's writes stop for 6 to 13 s above 13,000 pages a second, and for up to 40 s on a busy disk. | None yet |
-| N168 | A shard stopped for lack of space on ext4, with 70 GB free. It was seen once. | None yet |
+| N184 | If etcd is put back to a key that an earlier run of the same disk wrote, the shard [takes that for a rival's](own-key-passes-for-a-rival.md), and starts again. Requests under way fail. | None yet |
+| N185 | A node that is paused as it starts can run out of patience with a peer that starts in the same instant, and stop a shard until it is restarted. It was seen in one seed. | None yet |
+| N188 | In one seed, a client lost its volume just after a third `rollback` had ended with "nothing was changed". It is not traced. | None: seeds move with the code |
+| N166 | Once [the log of checksums](../decisions/checksum-log.md) is full, evenly scattered writes to cold volumes are slowed far below nbdkit's rate. Over 840,000 places, 20,000 pages a second were not held, and writes queued for 3.5 s. | None yet |
+| N168 | A shard [stopped for lack of space](no-space-with-room-left.md) on ext4, with 70 GB free. | None yet |
+| N189 | A page of the log of checksums that is damaged in both twins costs that copy its checksums for those volumes, and repairing them is very slow. | None yet |
 
 ## A command hangs or fails
 
@@ -95,8 +93,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | K46 | [A thin route](t-bad-paths.md) goes unnoticed while no other shard writes, on a link whose round trip is 300 ms or more, or, by reading, while the shard only compares. | `test_a_thin_route_on_a_long_link_holds_no_image_back` |
 | K47 | A host that is [over 0.6 s from its leader](t-bad-paths.md), or over 250 ms in a site of two, can hold the whole image back. `status` does not name a path that loses large packets. | `test_a_far_host_of_two_holds_no_image_back` |
-| N118 | A host that has [lost its peers](t-bad-paths.md) and also ships late can miss a patient cut, so the whole image falls behind. | `AHostThatLosesItsPeersAndShipsLateMissesNoPatientCut` |
-| N136 | A source site with 80 ms round trips inside it [keeps no leader](slow-site-keeps-no-leader.md) once that has changed, and commits nothing. | `test_a_site_that_is_slow_all_over_keeps_a_leader` |
 | K48 | A host still holds the whole image back if it [writes more](r04m-slow-shipper.md) than one core compresses, or than its disk reads of a backlog. | `test_a_host_that_ships_slowly_at_any_priority_holds_no_image_back` |
 | K50 | [A growth that neither standby copy can follow](h07-volume-too-large.md) stops its shard from shipping. `reload` refuses it unless both copies are away. A volume that was too large is copied only once both have room. | `test_a_growth_that_no_standby_can_follow_stalls_no_other_volume` |
 | K51 | Nothing commits while either site's etcd has no majority. | `test_cuts_commit_without_the_standbys_etcd` |
@@ -104,9 +100,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N67 | [A host whose network flaps](flapping-host.md) holds the whole image back, as it answers before it has mirrors again. On 0.2.0, seed 90003761 ends with a lost disk that is never restored. | `test_a_host_whose_network_flaps_holds_no_image_back` |
 | K54 | [Uneven standby syncs](s01-uneven-standby-syncs.md) add up, and stall the image. So did [a starved leader](g09-starved-leader.md), which could not be repeated. | `test_standby_disks_that_stall_often_hold_no_image_back` |
 | K56 | If the standby is promoted before it hears of a volume's removal, the old owner's copy [does not protect that volume](t-lost-rebirth.md) after the rejoin. `status` says so. | `test_a_rejoin_protects_a_volume_that_its_config_lacked` |
-| N164 | A commit takes at most 64 cuts, so slow commits fall ever further behind. | None yet |
-| N165 | With the timers that `init` writes, slow disks leave etcd without a leader, and `status` blames something else. | None yet |
-| N167 | A standby with a history falls behind at 10,000 pages a second on cold volumes. | None yet |
+| N140 | If a reload to `source_copies = 1` meets a handover and the standby then restarts, it [refuses the heir](seeds-from-95000001.md) until that is reloaded back. | `AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby` |
 
 ## Other broken promises
 
@@ -117,10 +111,9 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | K60 | [A rollback's room](../decisions/rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
 | K40 | [A promotion that was killed](refused-promotion-stops-the-history.md) leaves the history without new points for ten minutes. | `AKilledPromotionDoesNotStopTheHistory` |
-| N159 | A promoted site makes no snapshots, points or backups until the rejoin. | None yet |
+| N159 | A promoted site [makes no points](promoted-site-keeps-no-past.md) until the rejoin. | None yet |
 | N161 | Adding a host ends a good copy before its successor exists, in either site. | None yet |
 | N162 | A copy that was given up keeps its disk for good, and nothing names it. | None yet |
-| N169 | A volume with many holes backs up 20 times as slowly as on nbdkit. | None yet |
 | K22 | With `source_copies = 1`, [a rebuilt source node](source-snapshot-on-one-copy.md) regains no second copies of snapshots or points. `status` warns of it. | `RegainedAtASource.NotByACopyThatIsNotFedAndTheStatusSaysSo`, an ordinary test of the warning |
 
 ## Gaps in the tests
