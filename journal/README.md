@@ -143,6 +143,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 ## Bugs
 
 - [A test missed the overwriting that it waited for](bugs/a-test-missed-the-overwriting.md)
+- [A shard that a reload added waited for all three of its voters](bugs/added-shard-awaits-all-voters.md)
 - [An added volume barred a rollback to before it (N106)](bugs/added-volume-bars-a-rollback.md)
 - [L17: an adopted disk with 4 KiB sectors was mapped with 512](bugs/adopted-sector-size.md)
 - [An adopted volume that was added to a moved shard was served as zeroes](bugs/adopted-volume-of-a-moved-shard.md)
