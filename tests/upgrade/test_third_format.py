@@ -143,6 +143,8 @@ def test_a_handover_that_was_under_way_ends(old: Deployment, heir_has_heard: boo
     for node in NODES:
         if node != "east-0":
             old.start_node(node)
+    # As docs/upgrading.md says of a host that is down: no earlier release watched etcd's restarts.
+    wait_until(lambda: old.tidemark("confirm", site="east", trust_etcd=True, yes=True), "the word")
     wait_until(lambda: old.status("east")["serving"], "the heir")
     assert old.connect("east", VOLUME).pread(LENGTH, 0) == written
     old.start_node("east-0")
