@@ -11,3 +11,19 @@ The period doubles while the median host's median timer is over 1 ms late, and a
 Medians keep pauses and a few starved hosts out of it. The period falls again after a second.
 
 Holds still lengthen it where they would add over 1 ms to a host's p99. That needs fast writes and a slow leader, so no mirrors. P4 is a promise there, and the lag only a target.
+
+## Measured
+
+`tidemark-lab bench steady`: 60 + 12 nodes on 32 quiet cores of an EPYC, volumes on tmpfs, 150,000 writes/s due for 30 s. Three runs of each, in turn and in this order. Every image passed.
+Up to two shards were unmirrored at the end of three runs. The build still had a caution in shipping that raised the lag of a leader's first 10 s.
+
+| Period | Thousands of writes/s | Write p99; slowest, s | Lag p99, s | Cores of the nodes |
+|---|---|---|---|---|
+| Grows from 25 ms | 115, 140, 128 | 22, 12, 16; 31, 13, 18 | 16.2, 1.0, 8.1 | 27.1, 25.3, 26.0 |
+| Fixed at 25 ms | 141, 136, 137 | 11, 14, 14; 12, 16, 16 | 0.9, 2.9, 1.4 | 25.4, 25.6, 25.5 |
+| Fixed at 100 ms | 142, 139, 139 | 7, 11, 11; 9, 13, 13 | 1.2, 1.7, 1.3 | 25.3, 25.4, 25.3 |
+
+**No gain was shown for a period that grows.** It was the worst in two rounds of three. The machine was swamped in every run, and these do not say how long the period became,
+or whether going first in each round mattered. A fixed 100 ms carried about 2% more than a fixed 25. Measure again once the peak fits the machine, and delete `cut/crowding` if it gains nothing then.
+
+At 40,000 writes/s, in runs of 20 s, the lag's p99 was 97, 90 and 93 ms, against a target of 75. In the model, on a LAN, that caution alone took it from 64 to 95.
