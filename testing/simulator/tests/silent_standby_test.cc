@@ -57,6 +57,20 @@ TEST_P(SilentStandby, CostsNoMoreWhenItWakes) {
   EXPECT_OK(cluster.catch_up());
 }
 
+TEST_P(SilentStandby, InTurnNeverCostsMuchMoreThanThePausesThemselves) {
+  fake::Random& random = cluster.world().random();
+  std::int64_t highest = 0;
+  for (int turn = 0; turn < 8; ++turn) {
+    fake::Machine& machine = cluster.machine(node_after_leader(static_cast<int>(random.below(3))));
+    machine.pause();
+    highest = std::max(highest, highest_lag_ms(random.between(150ms, 900ms)));
+    machine.resume();
+    highest = std::max(highest, highest_lag_ms(random.between(5ms, 800ms)));
+  }
+  EXPECT_LT(highest, 2000);
+  EXPECT_OK(cluster.catch_up());
+}
+
 TEST_P(SilentStandby, IsNotWhatAStalledPathIsTakenFor) {
   const std::string node = node_after_leader(1);
   auto streams = [&] {
