@@ -213,6 +213,16 @@ class SeldomAwake : public testing::TestWithParam<std::uint64_t> {
     }
   }
 
+  // The longest pause is its last sleep and the takeover, which a status may or may not fall into.
+  void starve_with_no_pause_over(Nanos limit) {
+    site.measure(victim);
+    site.machine(host(victim)).starve(2ms, kSleep);
+    for (const Nanos end = site.world().now() + 10s; site.world().now() < end;) {
+      const std::uint64_t last = site.oracle().whole_cut();
+      ASSERT_OK(site.await("a commit", [&] { return site.oracle().whole_cut() > last; }, limit));
+    }
+  }
+
   void expect_it_aside_until_it_is_well() {
     EXPECT_EQ(site.key(victim).state(), mirror::ShardKey::SEALED);
     EXPECT_LT(site.fresh_status("west").lag.value_or(1h), 500ms);
@@ -220,6 +230,7 @@ class SeldomAwake : public testing::TestWithParam<std::uint64_t> {
     EXPECT_OK(site.recover());
   }
 
+  static constexpr Nanos kSleep = 900ms;
   Site site{GetParam(), config::Mirrors::kOn};
   int victim = 0;
 };
@@ -228,22 +239,15 @@ class SeldomAwake : public testing::TestWithParam<std::uint64_t> {
 // timed with starvation as the only fault.
 TEST_P(SeldomAwake, StaysTakenOverUntilItIsWell) {
   set_slow_job_chance(0);
-  site.measure(victim);
-  site.machine(host(victim)).starve(2ms, 900ms);
-  // The longest pause is its last sleep and the takeover, which a status may or may not fall into.
-  for (const Nanos end = site.world().now() + 10s; site.world().now() < end;) {
-    const std::uint64_t last = site.oracle().whole_cut();
-    ASSERT_OK(site.await("a commit", [&] { return site.oracle().whole_cut() > last; }, 1s));
-  }
+  ASSERT_NO_FATAL_FAILURE(starve_with_no_pause_over(1s));
   EXPECT_LT(site.peak_lag(), 2s);  // It may not vouch for all the cuts of a sleep in one waking.
   set_slow_job_chance(fake::Timing{}.slow_job_chance);
   expect_it_aside_until_it_is_well();
 }
 
 TEST_P(SeldomAwake, IsTakenOverThoughSomeJobsAreLateBesides) {
-  site.measure(victim);
-  site.machine(host(victim)).starve(2ms, 900ms);
-  site.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(starve_with_no_pause_over(1s + kSleep));
+  EXPECT_LT(site.peak_lag(), 2s);
   expect_it_aside_until_it_is_well();
 }
 
