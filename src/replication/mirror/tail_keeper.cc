@@ -24,6 +24,7 @@ constexpr std::uint64_t kMostFenceMarginBytes = 16 * kMiB;
 constexpr std::uint64_t kPartBytes = 256 * kKiB;
 constexpr Nanos kSweepInterval = 1s;
 constexpr Nanos kLoadInterval = 100ms;
+constexpr Nanos kShortestSilence = 450ms;
 constexpr Nanos kKeepingUpMemory = 500ms;
 constexpr std::uint64_t kPulsesPerSpaceCheck = 5;
 constexpr std::size_t kMostReleased = 4096;  // Past it, the oldest counts as lost.
@@ -150,6 +151,30 @@ std::vector<std::uint64_t> TailKeeper::orphans() const {
   return ids;
 }
 
+std::vector<TailKeeper::Silence> TailKeeper::silences() const {
+  std::vector<Silence> all;
+  for (const auto& [id, kept] : tails_) {
+    if (!kept.heard_at || (kept.writer && !kept.is_silent)) continue;
+    all.push_back({id, kept.tail->shard(), pulse_.running_time() - *kept.heard_at, !kept.writer});
+  }
+  return all;
+}
+
+// A starved keeper cannot tell whose silence it is.
+void TailKeeper::watch_writers() {
+  bool has_news = false;
+  for (auto& [id, kept] : tails_) {
+    if (!kept.writer || !kept.heard_at) continue;
+    const Lsn received = kept.tail->reach().received;
+    if (std::exchange(kept.heard_up_to, received) != received)
+      kept.heard_at = pulse_.running_time();
+    const bool is_silent =
+        pulse_.running_time() - *kept.heard_at >= kShortestSilence && !pulse_.is_starved();
+    has_news |= std::exchange(kept.is_silent, is_silent) != is_silent;
+  }
+  if (has_news) events_.on_orphans();
+}
+
 std::vector<proto::Tail> TailKeeper::fenced_tails_of(const std::string& shard) const {
   std::vector<proto::Tail> fenced;
   for (const auto& [id, kept] : tails_) {
@@ -247,10 +272,15 @@ void TailKeeper::on_pulse() {
     look_after(kept, false);
   }
   ++pulses_;
+  watch_writers();
 }
 
 // The loop answers these itself, so a writer notices one that hangs behind a sound lane.
 Status TailKeeper::answer_ping(Kept& kept, const proto::ToKeeper& ping) {
+  kept.heard_at = pulse_.running_time();
+  if (std::exchange(kept.is_silent, false)) {
+    env_.loop.post(lifetime_.guard([this] { events_.on_orphans(); }));
+  }
   TRY(kept.tail->extend(nullptr, Lsn{ping.trim()}, Lsn{ping.durable()}));
   look_after(kept, true);
   return {};

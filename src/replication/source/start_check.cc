@@ -98,9 +98,12 @@ void StartCheck::set_site(Site site) {
 notes::Ruling StartCheck::ruling() const {
   notes::Statements copies = copies_.statements();
   if (lacks_what_it_owes()) copies.push_back({"the standby", notes::Word::kLacks});
+  const wire::Owner& owner = wire::last_move(options_.terms.epoch, options_.terms.shard);
+  const bool has_just_inherited = options_.has_run_all_along && owner.number() != 0 &&
+                                  store_.head() == Lsn{owner.began().lsn()};
   return notes::judge(
       {options_.past, options_.has_run_all_along, options_.is_newcomer(), took_operators_word_,
-       is_home_, options_.awaits_rejoin() && options_.has_operators_word()},
+       is_home_, options_.awaits_rejoin() && options_.has_operators_word(), has_just_inherited},
       {etcd_.word(), peers_.statements(), std::move(copies), accuser_,
        env_.clock.steady() - began_at_, options_.is_site_confirmed()});
 }

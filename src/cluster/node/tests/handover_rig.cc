@@ -80,7 +80,8 @@ Status HandoverRig::await_movable() {
   auto is_movable = [this](const std::string& shard) {
     const mirror::ShardKey now = key(shard);
     return prospect(shard).obstacle().empty() && now.state() == mirror::ShardKey::MIRRORED &&
-           now.tails_size() == 2 && now.heir_terms().bar().empty();
+           now.tails_size() == (config().nodes_of(source()).size() > 2 ? 2 : 1) &&
+           now.heir_terms().bar().empty();
   };
   TRY(await("mirrors and current local copies",
             [&] { return std::ranges::all_of(std::views::keys(config().shards), is_movable); }));
