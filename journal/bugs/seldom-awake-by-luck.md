@@ -8,7 +8,8 @@ which has 20 ms to spare. With every machine's on time, none of 160 did.
 
 No node can make up for that. It cannot step aside at its first waking, which looks like an everyday stall, and others do not act on a silence of under 1 s.
 
-**Fix.** The timed test has starvation as its only fault, with the same limits and six seeds for three. A second keeps the late jobs, and checks the takeover and the recovery.
-So nothing now bounds the pause when both faults meet: a late job then costs one more sleep.
+**Fix.** The timed test has starvation as its only fault, with the same limits and six seeds for three. A second keeps the late jobs, and allows the pause and the lag one more sleep.
+
+Once cuts were placed afterwards, seeds 25, 59, 111 and 150 of 200 paused for 3.6 s with late jobs on, which one missed waking does not explain. In seed 111 the host had no writes, and shipped no cut for three wakings. That is not traced.
 
 **Tests:** `SeldomAwake.*`.

@@ -21,3 +21,10 @@ tick after 250 ms, and its slowest write took 334 ms.
 
 Going alone early whatever the backlog failed `Trails.SoCanOneWhoseDiskWasAheadOfItsNeighbours`. A host was cut off for 50 ms in an outage of the link, and killed.
 Its key named no tails by then, so the backlog had no mirrors until the link came back. A shard whose tails could not be made again from memory keeps the 250 ms.
+
+## Figures
+
+In the simulator, no write of three seeds took 50 ms when both neighbours hung. On real processes and a crowded machine, where the slowest write took about 40 ms with no fault, it took 110 and 148.
+That fits three times the slowest of late. In those 16 s with no fault no shard went alone.
+
+What early hedging costs at the peak was not measured. `experiments/record-layer/switches.patch` has switches for that, and for the timer and the thread alone.

@@ -246,8 +246,8 @@ TEST_P(SeldomAwake, StaysTakenOverUntilItIsWell) {
 }
 
 TEST_P(SeldomAwake, IsTakenOverThoughSomeJobsAreLateBesides) {
-  ASSERT_NO_FATAL_FAILURE(starve_with_no_pause_over(1s + kSleep));
-  EXPECT_LT(site.peak_lag(), 2s);
+  ASSERT_NO_FATAL_FAILURE(starve_with_no_pause_over(1s + kSleep));  // One waking may be missed.
+  EXPECT_LT(site.peak_lag(), 2s + kSleep);
   expect_it_aside_until_it_is_well();
 }
 
