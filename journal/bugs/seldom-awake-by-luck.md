@@ -10,6 +10,6 @@ No node can make up for that. It cannot step aside at its first waking, which lo
 
 **Fix.** The timed test has starvation as its only fault, with the same limits and six seeds for three. A second keeps the late jobs, and allows the pause and the lag one more sleep.
 
-Once cuts were placed afterwards, seeds 25, 59, 111 and 150 of 200 paused for 3.6 s with late jobs on, which one missed waking does not explain. In seed 111 the host had no writes, and shipped no cut for three wakings. That is not traced.
+Once cuts were placed afterwards, seeds 25, 59, 111 and 150 of 200 paused for 3.6 s with late jobs on, which one missed waking does not explain. In seed 111 the host had no writes, and shipped no cut for three wakings. With no late job, seed 95 of 120 did the same. That is not traced.
 
 **Tests:** `SeldomAwake.*`.
