@@ -127,8 +127,11 @@ void remove_standby_host(Mayhem& m, Chore& chore, config::Config file) {
 void reload_until_done(Mayhem& m, Chore& chore) {
   chore.insist("reload", [&](admin::Desk& desk) -> Status {
     const Status reloaded = m.cluster.hosts().reload(desk);
-    if (!reloaded && reloaded.error().message.contains("has its data on"))
+    // A move may have been under way when the edit began.
+    if (!reloaded && (reloaded.error().message.contains("has its data on") ||
+                      reloaded.error().message.contains("which serves it"))) {
       TRY(move_all_home(m, chore));
+    }
     TRY(reloaded);
     for (const auto& [site, unused] : desk.config().sites) {
       const status::SiteStatus status = desk.look(site);

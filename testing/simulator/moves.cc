@@ -253,7 +253,11 @@ Status move_all_home(Mayhem& m, Chore& chore) {
   const config::Config held = m.cluster.hosts().held_config(m.cluster.source());
   admin::Desk desk(m.cluster.console(m.cluster.source()).env(), held, chore.awaiter(),
                    [&m](const std::string& line) { m.say(line); });
-  return run_move(m, desk, {.names = held.nodes_of(m.cluster.source()), .is_homeward = true});
+  admin::MoveWish wish{.is_homeward = true};
+  for (const auto& [shard, unused] : held.shards) {
+    if (m.cluster.config().shards.contains(shard)) wish.names.push_back(shard);  // It is to stay.
+  }
+  return run_move(m, desk, wish);
 }
 
 void move_back_and_forth(Mayhem& m) {

@@ -12,6 +12,7 @@ namespace {
 
 constexpr Nanos kSealingTick = 10ms;
 constexpr Nanos kRetryDelay = 50ms;
+constexpr Nanos kVoteReadInterval = 100ms;    // Writes wait meanwhile.
 constexpr Nanos kLongestWait = 250ms;         // For either neighbour. Then it goes alone.
 constexpr Nanos kShortHandedLimit = 1s;       // To find a new neighbour. Then it goes alone.
 constexpr Nanos kLongestSealedStart = 500ms;  // To find neighbours. Then it unseals alone.
@@ -482,7 +483,8 @@ void Guard::change_key() {
   if (is_superseded()) {
     // The voters may yet refuse that handover.
     const bool is_open = key_.value().state() == mirror::ShardKey::HANDING_OVER && !is_claimed_;
-    if (is_open && !is_busy_ && now >= next_read_) read();
+    const Nanos read_at = next_read_ - options_.read_interval + kVoteReadInterval;
+    if (is_open && !is_busy_ && now >= read_at) read();
     return;
   }
   const mirror::Links wanted = wanted_links();
