@@ -85,3 +85,6 @@ The first run was also the machine's first. On a full machine the processor time
 | The peak mix stops at 70,000 to 87,000/s | The loop takes 13 µs a write: 4 in `recv`, 4 in the product, 2 in vouchers, 2 to copy and allocate. Also, the load keeps 64 writes in flight on a volume, and the busiest has about a fifth of them. So 150,000/s needs answers within 2 ms, and one exchange at a time with a mirror took 3 to 5. |
 | 32 KiB at depth 128 stops near 10,000/s | The disk takes 600 to 760 MB/s, and each byte is written to the ring and to its volume. A frame of up to 256 KiB is written twice more. A bound of 96 KiB with a stagger of 60 µs changed nothing: 9.4, 8.6, 8.5 against 8.5, 10.2, 8.3. |
 | A write of 32 MiB holds reads for 4 to 7 ms | In one trace the loop's longest waits were 4 to 6 ms off its core, which the writer's own program had taken. With mirrors it was 11 to 16 ms. |
+
+The next lever for the first row is to take `recv` off the loop. `experiments/serving/receive-on-helpers.patch` does so for busy connections, and passes the NBD server's tests.
+In one pair of runs on an overloaded machine, an unreplicated loop took 6 µs a write with it and 8 without. That is no measurement, so it is not in the product.
