@@ -343,6 +343,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A link outage was blamed on a source's full or hung disk](bugs/outage-blamed-on-a-disk.md)
 - [A shard was left behind 80 ms after the link returned](bugs/outage-counted-against-a-shard.md)
 - [A promotion that overruled another kept its export names](bugs/overruling-keeps-the-names.md)
+- [An owner heard late that its handover was refused](bugs/owner-hears-late-of-a-refused-handover.md)
 - [A parted database that gained a volume was not taken back (N141)](bugs/parted-database-gains-a-volume.md)
 - [A promotion skipped the partings of an older image, and called an incomplete database whole](bugs/partings-of-an-older-image.md)
 - [K54: a host 30 ms from its leader was part of no patient cut](bugs/patience-ends-early.md)
