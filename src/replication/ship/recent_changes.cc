@@ -71,6 +71,7 @@ void RecentChanges::forget_up_to(Lsn lsn) {
 std::optional<backlog::ExtentSet> RecentChanges::since(Lsn lsn) const {
   if (!known_from_ || lsn < *known_from_) return std::nullopt;
   std::vector<backlog::ExtentSet> sets;
+  sets.reserve(older_.size());
   for (const Older& older : older_) sets.push_back(older.extents);
   backlog::ExtentSet changed = backlog::unite(std::move(sets));
   for (const Batch& batch : batches_) {
