@@ -143,6 +143,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 ## Bugs
 
 - [A test missed the overwriting that it waited for](bugs/a-test-missed-the-overwriting.md)
+- [A shard that a reload added waited for all three of its voters](bugs/added-shard-awaits-all-voters.md)
 - [An added volume barred a rollback to before it (N106)](bugs/added-volume-bars-a-rollback.md)
 - [L17: an adopted disk with 4 KiB sectors was mapped with 512](bugs/adopted-sector-size.md)
 - [An adopted volume that was added to a moved shard was served as zeroes](bugs/adopted-volume-of-a-moved-shard.md)
@@ -333,6 +334,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A backup of the old source was carried back over later writes](bugs/old-backup-is-carried-back.md)
 - [An old export name opened on other data](bugs/old-export-names-open-on-other-data.md)
 - [A refused start on an old data folder zeroed an adopted volume](bugs/old-folder-zeroes-adopted-volume.md)
+- [A replaced host shrank a volume of the standby's image](bugs/old-host-shrinks-the-image.md)
 - [One bad block ends a shard's salvage](bugs/one-bad-block-ends-the-salvage.md)
 - [One fault in the file of mark keys lost keys, and brought the public one](bugs/one-file-of-mark-keys.md)
 - [Open bugs, worst first](bugs/open.md)
@@ -341,6 +343,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A link outage was blamed on a source's full or hung disk](bugs/outage-blamed-on-a-disk.md)
 - [A shard was left behind 80 ms after the link returned](bugs/outage-counted-against-a-shard.md)
 - [A promotion that overruled another kept its export names](bugs/overruling-keeps-the-names.md)
+- [An owner heard late that its handover was refused](bugs/owner-hears-late-of-a-refused-handover.md)
 - [A parted database that gained a volume was not taken back (N141)](bugs/parted-database-gains-a-volume.md)
 - [A promotion skipped the partings of an older image, and called an incomplete database whole](bugs/partings-of-an-older-image.md)
 - [K54: a host 30 ms from its leader was part of no patient cut](bugs/patience-ends-early.md)
