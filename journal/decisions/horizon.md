@@ -38,14 +38,23 @@ The span was tuned in the model of `horizon_test.cc`. These are means of twelve 
 
 A span under two periods holds back the end of every cut, hence the 41. Worse, a shard cannot tell a full link from a busy host, and no rule of its own was both early and sure.
 The leader can: only a full link makes every shard's every receipt late. It remembers the rate at which that happened, and turns the horizon on above 60% of it.
-A new leader has seen nothing yet, and turns it on for its first ten seconds of traffic.
+
+At first a new leader also turned it on for its first ten seconds, so that no surge would go unprotected. On a link with room that was dear. In the model of sixty hosts
+the lag's p99 rose from 64 to about 100 ms, and with 300 jittery hosts from 131 to about 300. So it is gone.
 
 ## Figures
 
-The same lab, on a busy machine. In runs of 17 s the p99 was 424 ms before, with 274 drops, and 163 ms after, with none.
+All are from a busy machine, with the horizon on from the start. **The target of 150 ms was not met.**
+
+| | Lag p99; greatest, ms | Drops |
+|---|---|---|
+| The lab above for 17 s, before | 424; 546 | 274 |
+| The same, with a first draft whose span was 1.15 usual round trips | 163; 176 | 0 |
+| That draft for 27 s, while writes' own p99 was 52 ms | 212; 256 | 48 |
+| As chosen: `bench steady`, 6 + 2 nodes on four cores, 22 MB/s, 30 s, images checked | 224; 272, and 185; 214 | |
 
 ## What is left
 
-- The first surge that comes later than those ten seconds still overflows the queue.
+- The first surge that a leader sees still overflows the queue. That alone can set the p99 of a run of 30 s.
 - A surge of much over 1.5 times overflows it anyway, as the span does not shrink. Past eight cuts of backlog [the pacer](pacing.md) takes over.
 - The reported lag includes one way across the link twice, since [a cut is dated](../../docs/formats/shipping.md#dating-a-cut) by an ack. Its floor in that surge is about 150 ms.

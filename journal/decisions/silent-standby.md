@@ -29,6 +29,9 @@ The lag's peak in ms, as the source reports it. 6 + 3 nodes on three cores of a 
 | etcd's leader | 1,283 |
 | Both leaders | 1,069 |
 
+The last three rows are single runs. On a machine with six times as much work as cores, a node cost 0.6 to 1.0 s, and once the whole pause. That run was not traced;
+a copy that calls itself sick neither takes the stream nor goes on alone.
+
 One trace, from the last commit: the question left at about 130 ms, and its answer came at 330. Shipping began at 370, and the next commit was reported at 430.
 The copies whose *partner* was silent went on alone at 400, by the relay's own patience. So a quicker question would gain little.
 

@@ -24,13 +24,11 @@ constexpr double kMostWhenQueued = 2;
 
 constexpr Nanos kLeastQueue = 5ms;
 constexpr double kNearlyFull = 0.6;  // Of the capacity.
-constexpr std::uint64_t kSamplesOfCaution = 80;
 constexpr std::uint64_t kSamplesToForgetCapacity = 5000;
 
 }  // namespace
 
 bool LinkWindow::is_nearly_full() const {
-  if (samples_ < kSamplesOfCaution) return true;
   return capacity_ > 0 && std::ranges::max(rates_) >= kNearlyFull * capacity_;
 }
 

@@ -20,8 +20,8 @@ class LinkWindow {
   std::uint64_t bytes() const { return static_cast<std::uint64_t>(window_bytes_); }
   // One late sample may be just a busy host.
   bool has_standing_queue() const { return queued_samples_ > 1; }
-  // It carries most of what it did when it was last full. A new leader first assumes so, as an
-  // overflow costs far more than needless care.
+  // It carries most of what it did when it was last full. Never before it has been full once:
+  // needless care raises the lag. See journal/decisions/horizon.md.
   bool is_nearly_full() const;
 
  private:

@@ -18,9 +18,9 @@ class Fullness : public testing::Test {
   Nanos now{};
 };
 
-TEST_F(Fullness, IsAssumedAtFirstAndNotShownByBusyHosts) {
+TEST_F(Fullness, IsNeitherAssumedNorShownByBusyHosts) {
   carry(260, 1s);
-  EXPECT_TRUE(link.is_nearly_full());
+  EXPECT_FALSE(link.is_nearly_full());
   carry(260, 10s, 3);
   EXPECT_FALSE(link.is_nearly_full());
 }
