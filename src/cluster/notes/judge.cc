@@ -35,6 +35,10 @@ std::optional<Ruling> find_loss(const Disk& disk, const Evidence& evidence) {
 
 bool has_heard_the_site(const Disk& disk, const Evidence& evidence) {
   if (evidence.waited >= kPatienceWithPeers) return true;
+  if (disk.has_just_inherited) {
+    auto is_silent = [](const Statement& peer) { return peer.word < Word::kNothing; };
+    return std::ranges::count_if(evidence.peers, is_silent) <= 1;
+  }
   if (disk.past != kJustPromoted) return all_say(evidence.peers, Word::kNothing);
   return (all_say(evidence.peers, Word::kUnreachable) && evidence.etcd != Word::kSilent) ||
          !rule_holds("ask-before-a-promoted-disk-serves");

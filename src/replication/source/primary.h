@@ -97,6 +97,8 @@ class Primary {
   Lsn reached() const;
   takeover::Guard::Options guard_options() const;
   mirror::proto::HeirTerms heir_terms() const;
+  bool can_heir_do_without_standby() const;
+  std::optional<Lsn> heir_has() const;
   bool may_have_an_heir();
   void seal(mirror::ShardKey::Cause cause, const Error& reason, Callback<> done);
   void update_files(Nanos until, Callback<> done);
