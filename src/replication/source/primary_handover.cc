@@ -39,7 +39,9 @@ mirror::proto::HeirTerms Primary::heir_terms() const {
 
 bool Primary::may_have_an_heir() {
   if (std::exchange(is_just_promoted_, false)) return false;
-  if (!guard_ && start_check_->is_new()) return false;
+  // A blank disk is cleared only if nobody, the standby included, has heard of a write.
+  const bool is_added = store_.head() == Lsn{} && !start_check_->has_started_unheard();
+  if (!guard_ && (start_check_->is_new() || is_added)) return false;
   return !heir_.empty() && (!site_->interim().feeds_second_copies() || has_bequeathed_);
 }
 

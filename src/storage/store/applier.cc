@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::ptrdiff_t kBatchRecords = 8192;  // Zeroes take little journal, and as much time.
 constexpr std::uint64_t kLeastBatchBytes = 64 * kKiB;
-constexpr std::uint64_t kMostBatchBytes = 16 * kMiB;
+constexpr std::uint64_t kMostBatchBytes = 8 * kMiB;
 constexpr std::size_t kMostLayers = 16;  // Beyond these, records wait for the oldest to drain.
 // Ahead of the device. A checkpoint waits for them, and the journal's room for that.
 constexpr std::uint64_t kMostDirtyBytes = 8 * kMiB;
@@ -29,8 +29,6 @@ constexpr Nanos kDrainStepTime = 200ms;
 constexpr std::uint64_t kMostDrainBytes = 32 * kMiB;
 constexpr std::uint64_t kMostShownBytes = 16 * kMiB;  // An observer reads no further ahead.
 constexpr int kDrainsShare = 4;                       // One part in so many, at least.
-// Old content must be saved all the same, and a staged page costs the disk three requests for one.
-constexpr double kLeastGainOfStaging = 3;
 constexpr Nanos kRetryPause = 100ms;
 
 // Older layers forget first, so that a reader never meets their content.
@@ -221,9 +219,8 @@ bool Applier::zeroes_too_much(Lsn from, Lsn to) const {
 bool Applier::should_divert(Lsn limit) {
   if (!may_divert_ || env_.clock.steady() < diverts_from_) return false;
   if (!has_layer_to_divert_to()) return false;
-  const bool would_help =
-      is_disk_behind() || !pipeline_.saves_slower_than(write_seconds_ / kLeastGainOfStaging);
-  if (limit - applied() > journal_.ring().capacity() / 4 && would_help &&
+  if (limit - applied() > journal_.ring().capacity() / 4 &&
+      !pipeline_.saves_slower_than(write_seconds_) &&
       rule_holds("stage-what-the-volumes-cannot-take")) {
     rush_->set(kRush);
   }

@@ -58,7 +58,7 @@ class Pipeline {
 
   // Blocks. It fails only for the first batch's sake, and may then be called again.
   Status step(Image& image, absl::FunctionRef<Status(const Batch&)> write);
-  // Lately, for each byte.
+  // Lately, for each byte. Staging would then relieve nothing.
   bool saves_slower_than(double write_seconds) const { return save_seconds_ > write_seconds; }
   bool has_rooms() const { return !rooms_.empty(); }
   std::vector<Bytes> take_rooms() { return std::exchange(rooms_, {}); }
