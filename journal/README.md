@@ -56,6 +56,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Writing volumes back at a steady pace](decisions/paced-writeback.md)
 - [Pacing: a busy link, a short queue, the oldest cycle first](decisions/pacing.md)
 - [The period of cuts](decisions/period-of-cuts.md)
+- [Applying as a pipeline](decisions/pipeline.md)
 - [Placement, and racks](decisions/placement.md)
 - [Cuts that are placed afterwards](decisions/placing-cuts.md)
 - [Problem codes](decisions/problem-codes.md)
