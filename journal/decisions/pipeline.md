@@ -45,6 +45,8 @@ Whole groups, with the measured copy on its own XFS, one copy of one shard, and 
 | An outage's 1.6 GB, until the lag is gone | 56 s | 7.1 s, or 230 MB/s | |
 | The same, until it is in the volumes | | 21 s | |
 
+**The product has batches of 8 MiB, and stages.** The last column was measured with trial switches. `experiments/backlog/longer-batches.patch` should come near it, and is the next step. It has not been compiled.
+
 **30,000 is missed.** In a group the history is also thinned meanwhile, and a copy that has fallen behind reads its journal back, which keeps it behind.
 The source's slowest write in that drain took 258 ms. The stages' overlap and the volumes in parallel were not measured apart.
 
