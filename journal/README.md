@@ -339,6 +339,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [One bad block ends a shard's salvage](bugs/one-bad-block-ends-the-salvage.md)
 - [One fault in the file of mark keys lost keys, and brought the public one](bugs/one-file-of-mark-keys.md)
 - [Open bugs, worst first](bugs/open.md)
+- [The oracle forgot that a part of a cut was half rolled back](bugs/oracle-forgets-a-torn-part.md)
 - [N183: the oracle blamed a local copy that held the promoted cut](bugs/oracle-forgot-an-unread-start.md)
 - [U2 and U3: a shutdown stranded a mount, and one waiting shard kept every database down](bugs/order-of-the-units.md)
 - [A link outage was blamed on a source's full or hung disk](bugs/outage-blamed-on-a-disk.md)
