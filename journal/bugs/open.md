@@ -69,6 +69,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N184 | If etcd is put back to a key that an earlier run of the same disk wrote, the shard [takes that for a rival's](own-key-passes-for-a-rival.md), and starts again. Requests under way fail. | None yet |
 | N185 | A node that is paused as it starts can run out of patience with a peer that starts in the same instant, and stop a shard until it is restarted. It was seen in one seed. | None yet |
 | N188 | In one seed, a client lost its volume just after a third `rollback` had ended with "nothing was changed". It is not traced. | None: seeds move with the code |
+| N192 | Seed 57002177 `--with moves` stalls a request in a site of two, after etcd went back, with the other node's disk hung and the link down. It may be [the vote's price](../decisions/votes.md), and is not traced. | None: seeds move with the code |
 | N166 | Once [the log of checksums](../decisions/checksum-log.md) is full, evenly scattered writes to cold volumes are slowed far below nbdkit's rate. Over 840,000 places, 20,000 pages a second were not held, and writes queued for 3.5 s. | None yet |
 | N168 | A shard [stopped for lack of space](no-space-with-room-left.md) on ext4, with 70 GB free. | None yet |
 | N189 | A page of the log of checksums that is damaged in both twins costs that copy its checksums for those volumes, and repairing them is very slow. | None yet |
@@ -99,6 +100,9 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K52 | A host that dies with no mirrors stalls the whole image, which no fix can change. But a shard also [has none for a while](no-mirrors-after-a-change-of-volumes.md) after its volumes change. | `test_a_dead_host_with_no_mirrors_holds_no_image_back`, `AShardKeepsItsMirrorsWhenAVolumeGrows` |
 | N67 | [A host whose network flaps](flapping-host.md) holds the whole image back, as it answers before it has mirrors again. On 0.2.0, seed 90003761 ends with a lost disk that is never restored. | `test_a_host_whose_network_flaps_holds_no_image_back` |
 | K54 | [Uneven standby syncs](s01-uneven-standby-syncs.md) add up, and stall the image. So did [a starved leader](g09-starved-leader.md), which could not be repeated. | `test_standby_disks_that_stall_often_hold_no_image_back` |
+| N167 | A standby with a history [takes 15,000 cold pages a second](../decisions/pipeline.md), and falls behind above that. By reading, one on block devices no longer stages in a rush. | None yet |
+| N190 | A host that wakes for 2 ms in every 0.9 s [can pause commits for 3.6 s](seldom-awake-by-luck.md), in 4 seeds of 200. It is not traced. | None yet |
+| N191 | A silent leader of the source stops cuts for about 3 s, since a shorter limit would depose one in an everyday stall. | None yet |
 | K56 | If the standby is promoted before it hears of a volume's removal, the old owner's copy [does not protect that volume](t-lost-rebirth.md) after the rejoin. `status` says so. | `test_a_rejoin_protects_a_volume_that_its_config_lacked` |
 | N140 | If a reload to `source_copies = 1` meets a handover and the standby then restarts, it [refuses the heir](seeds-from-95000001.md) until that is reloaded back. | `AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby` |
 
