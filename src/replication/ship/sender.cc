@@ -12,7 +12,9 @@ namespace {
 // After a reference has failed, so that a standby with bad bytes still gets the link's full speed.
 constexpr Nanos kRestFromReferences = 30s;
 constexpr std::uint64_t kStepsInProbe = 4;  // Under a cap, where the stream waits to pay for them.
-constexpr Nanos kLongestRedial = 3s;        // A link that is down for longer has had an outage.
+// A link that is down for longer has had an outage. The two ends of a path that fails one way may
+// notice that a whole silence limit apart, and then it is dialled again.
+constexpr Nanos kLongestRedial = 4s;
 
 }  // namespace
 
