@@ -136,6 +136,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An audit of every report](reviews/audit-of-reports.md)
 - [The 109 cases](reviews/cases.md)
 - [Review of changed tests](reviews/changed-tests.md)
+- [Tests that changed with the lane, the new cut and the vote](reviews/changed-with-the-vote.md)
 - [Design review](reviews/design-review.md)
 - [Known hard cases](reviews/hard-cases.md)
 - [Built, and left out of 0.2.0](reviews/left-out-of-0.2.0.md)
@@ -337,6 +338,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A refused start on an old data folder zeroed an adopted volume](bugs/old-folder-zeroes-adopted-volume.md)
 - [A replaced host shrank a volume of the standby's image](bugs/old-host-shrinks-the-image.md)
 - [One bad block ends a shard's salvage](bugs/one-bad-block-ends-the-salvage.md)
+- [One shard's early hang-up hid a link that drops large packets](bugs/one-early-hang-up-hides-a-black-hole.md)
 - [One fault in the file of mark keys lost keys, and brought the public one](bugs/one-file-of-mark-keys.md)
 - [Open bugs, worst first](bugs/open.md)
 - [The oracle forgot that a part of a cut was half rolled back](bugs/oracle-forgets-a-torn-part.md)
