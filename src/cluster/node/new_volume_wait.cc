@@ -7,6 +7,7 @@
 #include "group/needed_config.h"
 #include "node/layouts.h"
 #include "source/source_site.h"
+#include "wire/members.h"
 
 namespace tidemark::node {
 namespace {
@@ -52,8 +53,10 @@ std::vector<std::string> NewVolumeWait::awaited_by(const std::string& volume) co
     return {};
   std::vector<std::string> kin = group::kin_of(copy_.config, copy_.shard, own->database);
   std::erase_if(kin, [this](const std::string& shard) {
+    // No commit has a detached shard, so the rest of the database cannot pass for whole.
     return demanded_.contains(shard) &&
-           (owner_of(shard) == copy_.node.name || informed_.contains(owner_of(shard)));
+           (owner_of(shard) == copy_.node.name || informed_.contains(owner_of(shard)) ||
+            !wire::is_member(copy_.record, shard));
   });
   return kin;
 }
