@@ -26,4 +26,7 @@ The dead process's channel to the warden lingered for 3 s, and its last report k
 A node's first report on a new channel now replaces the old one. Those seven seeds peak at 1.6 s, and the test now also demands under 3 s.
 
 That failed with 3.05 s when timings moved. In one life the leader sealed the key between the node's read and its swap, and a node that found a seal unsealed it at once.
-It now gives the stand-in its turn whoever won that swap. A seal that comes just before its first read still gets none.
+It now gives the stand-in its turn whoever won that swap.
+
+A seal that came just before the node's first read still got no turn, and `AtAnyMomentOfItsStart…` reached 10.8 s with four such lives in a row. A node cannot tell a seal's age.
+But a key that still lists earlier tails shows that the last run died before the standby had what it inherited, and only then does it wait. A single crash costs no more than before.

@@ -195,6 +195,11 @@ void TailRecovery::claim() {
   const bool is_forgotten = !is_own(key_.value());
   const bool stays_sealed = may_stay_sealed();
   if (stays_sealed && key_.value().state() == mirror::ShardKey::SEALED) {
+    // The last run died before the standby had what it inherited, so this seal may be fresh too.
+    const bool is_in_a_crash_loop = key_.value().trail().earlier_size() > 0;
+    if (is_in_a_crash_loop && !std::exchange(has_given_a_turn_, true)) {
+      return timer_->set(kStandInsTurn);
+    }
     return come_home();
   }
   mirror::ShardKey next = mirror::alone_after(key_.value(), terms_.epoch.number(), owner());
@@ -213,7 +218,10 @@ void TailRecovery::claim() {
   key_.swap(next, [this](wire::Swap outcome) {
     // A node that comes back faster than it is taken over would else never let a cut through. The
     // seal is just as fresh if the leader's swap came first.
-    if (key_.is_known() && standing_seal()) return timer_->set(kStandInsTurn);
+    if (key_.is_known() && standing_seal()) {
+      has_given_a_turn_ = true;
+      return timer_->set(kStandInsTurn);
+    }
     if (outcome != wire::Swap::kDone) return on_key();
     come_home();
   });

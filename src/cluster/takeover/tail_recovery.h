@@ -80,6 +80,7 @@ class TailRecovery {
   std::optional<Nanos> stranded_at_;
   std::deque<mirror::Record> fetched_;
   bool is_putting_back_ = false;      // The store writes as that incarnation.
+  bool has_given_a_turn_ = false;     // To a stand-in.
   bool has_heard_its_tails_ = false;  // All that the key names.
   bool awaits_store_ = false;
   std::unique_ptr<env::Timer> timer_;
