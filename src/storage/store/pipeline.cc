@@ -45,7 +45,7 @@ bool Pipeline::is_early(const ApplyObserver& observer) {
          !rule_holds("show-late-observers-the-image");
 }
 
-void Pipeline::push(Entry entry, const Observers& observers, Records records) {
+void Pipeline::push(Entry entry, const Observers& observers, const Records& records) {
   for (const auto& observer : observers) {
     (is_early(*observer) ? entry.early : entry.late).push_back(observer);
   }

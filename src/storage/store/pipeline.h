@@ -52,7 +52,7 @@ class Pipeline {
   std::size_t size() const { return entries_.size(); }
   const Entry& front() const { return entries_.front(); }
   using Records = std::ranges::subrange<std::deque<Record>::const_iterator>;
-  void push(Entry entry, const Observers& observers, Records records);
+  void push(Entry entry, const Observers& observers, const Records& records);
   void pop() { entries_.pop_front(); }  // After a step has succeeded.
   void keep_only(absl::FunctionRef<bool(const std::shared_ptr<ApplyObserver>&)> is_observer);
 

@@ -38,7 +38,7 @@ TEST_F(Filtered, AnIndexSoonAnswersForOtherBlocksWithoutReading) {
   for (int ask = 0; ask < 100; ++ask) ASSERT_TRUE(index.list(random_gap(), 9).value().empty());
   const std::uint64_t before = disk.counters().bytes_read;
   for (int ask = 0; ask < 1000; ++ask) ASSERT_TRUE(index.list(random_gap(), 9).value().empty());
-  EXPECT_LT(disk.counters().bytes_read - before, 150 * 4 * kKiB);
+  EXPECT_LT(disk.counters().bytes_read - before, 150 * (4 * kKiB));
   for (std::uint64_t entry = 0; entry < kEntries; ++entry) {
     ASSERT_EQ(index.list({kVolume, extent_of(entry).end() - 1, 64 * kKiB}, 9).value().size(), 1);
   }
