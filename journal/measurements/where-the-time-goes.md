@@ -50,3 +50,58 @@ A cut is at 11 times its limit, and most of that has passed before half of the s
 
 **The last ones were slow machines, and not busy ones.** The five worst had 1,300 to 2,000 writes a second, under the mean. Four had lost two cores to other tenants, and the fifth 0.8.
 All five were among the six worst without replication too. The sixth mirrored to one of them.
+
+## Commit a3e66deb, in turn with 32d0a8a7
+
+Three runs of each, new first, on one set of machines, with the same seed. A cell has the three runs in order.
+Every run held the rate with no error, and its promoted image had all 5.25 million writes. In mid-load all 60 shards were mirrored, and status showed no problem.
+No log tells of a shard that was not mirrored, taken over or handed over. There was no run without replication, so the round trip is a write's only limit here.
+
+| Over the hosts, ms | | Half | 90% | The last |
+|---|---|---|---|---|
+| A write's p50 | New | 3.3, 3.4, 3.0 | 5.1, 10, 4.5 | 7.3, 24, 8.1 |
+| | Old | 3.4, 3.2, 4.2 | 7.3, 5.8, 7.4 | 27, 17, 13 |
+| Limit: a bare round trip's p50 | New | 2.0, 2.0, 1.9 | 3.2, 5.8, 2.8 | 3.8, 9.4, 4.2 |
+| | Old | 2.1, 1.9, 2.4 | 5.0, 3.4, 3.8 | 12, 7.3, 7.5 |
+| A write's p99 | New | 7.7, 10, 8.3 | 22, 49, 33 | 114, 229, 117 |
+| | Old | 11, 9.8, 13 | 46, 34, 37 | 646, 365, 1,158 |
+| Limit: a bare round trip's p99 | New | 6.4, 7.5, 6.7 | 14, 32, 15 | 23, 53, 43 |
+| | Old | 7.9, 7.2, 9.3 | 34, 30, 18 | 46, 59, 28 |
+| A write's p99.9 | New | 12, 16, 14 | 34, 91, 55 | 155, 277, 226 |
+| | Old | 18, 16, 22 | 88, 55, 70 | 688, 516, 1,191 |
+| The slowest write | New | 22, 33, 26 | 58, 132, 75 | 189, 281, 265 |
+| | Old | 28, 24, 37 | 125, 94, 100 | 692, 546, 1,200 |
+
+| Age of the newest cut, ms | New p50 | Old p50 | New p99 | Old p99 |
+|---|---|---|---|---|
+| Both standby copies of half the shards hold it | 80, 79, 89 | 165, 184, 199 | 141, 194, 185 | 298, 1,226, 2,897 |
+| Of 90% | 88, 92, 101 | 180, 200, 224 | 181, 215, 277 | 347, 1,545, 2,897 |
+| Of all | 106, 126, 122 | 214, 255, 249 | 275, 325, 389 | 485, 7,372, 3,101 |
+| Committed, as reported | 114, 134, 134 | 235, 287, 258 | 294, 337, 414 | 486, 4,376, 3,100 |
+| Limit | 45 | 45 | 110 | 110 |
+
+The new runs had 340, 343 and 307 surveys in 30 s, and the old ones 324, 351 and 265, so a p99 rests on three or four of them. A survey's own time is in each figure; they came 84 to 106 ms apart.
+In the old build's second and third runs the source's leader gave up the lead under load, as "too slow for any node to follow its clock", and in the second the standby went on without one copy. The new build did neither.
+
+| Of four cores, new: half; 90% of the machines | Source | Standby |
+|---|---|---|
+| The node computes | 0.24, 0.24, 0.24; 0.31, 0.32, 0.32 | 0.39, 0.40, 0.45; 0.48, 0.51, 0.48 |
+| Its system calls, for the disk and to send | 0.37, 0.35, 0.35; 0.49, 0.45, 0.47 | 0.64, 0.54, 0.54; 0.71, 0.66, 0.76 |
+| Taken by other tenants | 0.12, 0.16, 0.14; 0.63, 1.4, 0.60 | 0.08, 0.17, 0.11; 0.22, 0.38, 0.91 |
+| Idle, while the disk works | 0.13, 0.13, 0.13; 0.17, 0.18, 0.17 | 0.29, 0.32, 0.33; 0.37, 0.34, 0.37 |
+| Idle | 2.3, 2.2, 2.3; 2.7, 2.7, 2.6 | 1.7, 1.8, 1.8; 2.2, 2.1, 2.2 |
+| Share of the time that the disk is busy, % | 36, 39, 36; 48, 54, 50 | 44, 46, 44; 50, 53, 76 |
+
+All nodes took 332, 322 and 321 µs a write, against the old build's 321, 313 and 320.
+Other tenants took 16, 26 and 18 cores in all during the new runs, and 26, 20 and 28 during the old ones. That favours the new build, so **these runs show no gain for a write on half or on 90% of the hosts**, where the builds overlap at p50 and p99.
+**A cut's age has about halved.** It and the last host's p99 are lower in every new run than in any old one. The old build's cut is itself half as old as in the section above, so compare only runs made in turn.
+A part of that gain may be in the report alone: the new build [leaves a node's wait for other clocks out](../bugs/wait-for-a-clock-counted-as-lag.md).
+
+**The last ones were the busiest host, and slow machines.** The busiest has 11,900 writes a second, five times the mean, and lost only 0.11 to 0.15 cores. It was last in two new runs and third in the other, with a p99 of 114, 229 and 72 ms (old: 646, 74 and 1,158).
+Counted from when a write was sent, its p99 was 12 to 14 ms: the rest passed in the client's queue.
+The other five of each new run's six worst had lost 0.3 to 2.3 cores to other tenants, and 12 of those 15 had less load than the mean.
+The three shards most often behind with a cut were, in seven cases of nine, on machines that had lost over a core. The other two were on the busiest host and on one with twice the mean load.
+
+**What stands between the system and its limit.** The machines still mostly wait. A write is at 1.2 to 1.7 times a bare round trip on half of the hosts, and at 1.5 to 2.1 on 90%. The busiest host's p99 is at 12 to 39 times its own round trip's.
+A cut is at 2.5 to 3 times its limit, and at 2.7 to 3.8 at p99. At p50, 80 to 90 ms pass until half of the shards hold it, the survey included. The slower half adds 26 to 47 ms, and the commit 8 to 12.
+At p99 the last tenth of the shards adds about 100 ms: a cut waits for its slowest shard. These runs do not tell how much of the first 80 ms is the survey's.
