@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness import Lab, wait_until
+from harness import Lab, run, wait_until
 from hosts.test_move import Report, owners, start, under_load
 from steps import MAIL, await_volume, is_served_by
 
@@ -22,6 +22,18 @@ def a_follower(lab: Lab) -> str:
 
 def write_to(lab: Lab, volume: str) -> None:
     await_volume(lab, "east", volume).pwrite(MAIL, 0)
+
+
+def thin_the_link(lab: Lab) -> None:
+    """Its queue would hold only two of the lab's 64 kB packets, and starve a sound host's stream.
+
+    See journal/bugs/thin-link-with-huge-packets.md.
+    """
+    members = lab.members()
+    for node in "east-0", "west-0":
+        run("nsenter", f"--target={members[node]['pid']}", "--net",
+            "ip", "link", "set", "wan", "mtu", "1500", "gso_max_segs", "1")
+    lab.link(bandwidth="400kB/s")
 
 
 def lose(lab: Lab, loss: str, node: str) -> None:
@@ -54,7 +66,7 @@ def test_it_takes_no_longer_without_the_standby(lab: Lab, loss: str, link: str) 
     start(lab, hosts=4)
     with under_load(lab, eager=True) as report:
         lost = a_follower(lab)
-        lab.isolate_source() if link == "down" else lab.link(bandwidth="400kB/s")
+        lab.isolate_source() if link == "down" else thin_the_link(lab)
         time.sleep(6)
         lose(lab, loss, lost)
         west = lab.status("west")
