@@ -527,6 +527,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A rolling upgrade from 0.1.0 destroyed the whole image](bugs/t-upgrade-loses-whole-image.md)
 - [`status --watch` kept the config of its start](bugs/t-watch-kept-its-config.md)
 - [System tests that failed once on a crowded machine](bugs/tests-on-a-crowded-machine.md)
+- [A test's thin link starved sound hosts](bugs/thin-link-with-huge-packets.md)
 - [A trim on a device that cannot zero stopped the shard's writes (N34)](bugs/trim-of-a-plain-device.md)
 - [A trusted volume went back to its old content at a move](bugs/trusted-volume-goes-back-at-a-move.md)
 - [Two cuts with one number were called promotable](bugs/two-cuts-with-one-number-called-promotable.md)
