@@ -44,8 +44,8 @@ so the rest of the database passed for whole if the source was lost before the s
 
 **Cost.** Such a volume opens a write of etcd later, and the rest of its database ships once the standby has the config.
 
-The first version also waited for a dead host whose shard was detached, and so for ever. `test_a_kept_cut_gives_a_volume_nothing…` showed it. `detach` is now the way on.
+The first version also waited for a dead host whose shard was detached or left behind, and so for ever. Two tests of `test_two_images.py` showed it.
 
-**What is left,** by reading. A detached shard that comes back could join the cuts before it has polled the config. The new volume's shard would have to be left behind, and the source lost, within those seconds.
+**What is left,** by reading. Such a shard that comes back could join the cuts before it has polled the config. The new volume's shard would have to be left behind, and the source lost, within those seconds.
 
 **Tests.** `NewKin.SoDoesAVolumeThatJoinsAnOldShard` and `NewShard.NorBeforeOneThatGivesADetachedShardAVolume`.

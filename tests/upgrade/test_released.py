@@ -74,6 +74,10 @@ def test_nodes_upgrade_one_at_a_time_under_load(old, release):
                 old.processes[node].terminate()
                 assert old.processes[node].wait() == 0
                 old.start_node(node)
+                if (release, node) == ("0.2.1", "east-0"):  # It has a local copy, and one voter.
+                    wait_until(lambda: "to vote on who" in str(old.status("east")["problems"]),
+                               "the first host to name what it waits for")
+                    continue
                 wait_until(lambda: all(map(serves, VOLUMES)), f"every volume, after {node}")
                 wait_until(lambda: old.status("west")["promotable"], f"an image, after {node}")
         finally:
@@ -480,6 +484,7 @@ def test_a_shard_that_was_added_after_its_promotion_passes_for_no_lost_disk(old)
         "runs on the group's config")[2] and "does not enter epoch 2" in str(old.status("east")),
         "east-0 to lead in the old epoch")
     upgrade(old, *NODES[4:])
+    wait_until(lambda: "node-silent" not in old.status("east")["problem_codes"], "all to run")
     wait_until(lambda: old.tidemark("reload", site="west", yes=True), "a signature", 30)
     wait_until(lambda: old.status("east")["state"] == "fenced", "the east to be fenced")
     wait_until(lambda: old.tidemark("salvage", site="east", out=old.scratch / "salvage"),
