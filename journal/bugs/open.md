@@ -73,6 +73,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N185 | A node that is paused as it starts can run out of patience with a peer that starts in the same instant, and stop a shard until it is restarted. It was seen in one seed. | None yet |
 | N188 | In one seed, a client lost its volume just after a third `rollback` had ended with "nothing was changed". It is not traced. | None: seeds move with the code |
 | N192 | Seed 57002177 `--with moves` stalls a request in a site of two, after etcd went back, with the other node's disk hung and the link down. It may be [the vote's price](../decisions/votes.md), and is not traced. | None: seeds move with the code |
+| N197 | In an upgrade from 0.2.1 with local copies, the first source host serves nothing until a second of its voters is upgraded. It used to serve at once. | `test_nodes_upgrade_one_at_a_time_under_load`, an ordinary test that now expects the wait |
 | N166 | Once [the log of checksums](../decisions/checksum-log.md) is full, evenly scattered writes to cold volumes are slowed far below nbdkit's rate. Over 840,000 places, 20,000 pages a second were not held, and writes queued for 3.5 s. | None yet |
 | N168 | A shard [stopped for lack of space](no-space-with-room-left.md) on ext4, with 70 GB free. | None yet |
 | N189 | A page of the log of checksums that is damaged in both twins costs that copy its checksums for those volumes, and repairing them is very slow. | None yet |
@@ -116,6 +117,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N97 | A rejoin [sends again](rejoin-resends-an-unheard-commit.md) what the standby committed just before the link was cut. | `test_a_rejoin_does_not_send_an_unheard_commit_again` |
 | K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
+| N196 | On one machine that the peak fills, the source [takes a third more processor time](../measurements/lane-cut-and-vote-together.md) than on 32d0a8a7, and holds 102,000 to 123,000 writes a second, where that held 145,000. | None: see the benchmark |
 | K60 | [A rollback's room](../decisions/rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
 | K40 | [A promotion that was killed](refused-promotion-stops-the-history.md) leaves the history without new points for ten minutes. | `AKilledPromotionDoesNotStopTheHistory` |
 | N159 | A promoted site [makes no points](promoted-site-keeps-no-past.md) until the rejoin. | None yet |

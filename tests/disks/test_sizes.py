@@ -112,6 +112,7 @@ def test_freeing_what_status_asks_for_is_enough_for_all_of_a_nodes_shards(
 
     def asked() -> float:
         nodes = json.loads(lab.tidemark("status", site="west", json=True, details=True).stdout)
+        assert "west-0" in nodes["nodes"], nodes["problems"]
         assert all(int(shard["backlog_bytes"]) for shard in nodes["nodes"]["west-0"]["shards"])
         problems = " ".join(lab.status("west")["problems"])
         found = re.search(r"free ([\d.]+) MB for shard mbx000, mbx001", problems)
