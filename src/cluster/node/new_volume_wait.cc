@@ -63,8 +63,9 @@ std::vector<std::string> NewVolumeWait::awaited_by(const std::string& volume) co
     return {};
   std::vector<std::string> kin = group::kin_of(copy_.config, copy_.shard, own->database);
   std::erase_if(kin, [this](const std::string& shard) {
-    return demanded_.contains(shard) && (owner_of(shard) == copy_.node.name ||
-                                         informed_.contains(owner_of(shard)) || is_left_out(shard));
+    if (is_left_out(shard)) return true;
+    return demanded_.contains(shard) &&
+           (owner_of(shard) == copy_.node.name || informed_.contains(owner_of(shard)));
   });
   return kin;
 }
