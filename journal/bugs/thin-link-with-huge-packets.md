@@ -16,7 +16,7 @@ The same load with no host lost, for 10 to 13 s, on a busy machine:
 | 1,500 bytes | As they are | 5 | No drop in the two that were looked at. In the other three, a shard waited at most 2.1 s for an acknowledgement |
 | 1,500 bytes | One step | 3 | At most 1.6 s |
 
-**Fix.** The test's thin link has packets of 1,500 bytes. Its rate, load, times and assertions are the same.
+**Fix.** The test's thin link has packets of 1,500 bytes. Its rate, load, times and assertions are the same. It then showed [a bug of the product's](stand-ins-batch-outlasts-the-patience.md).
 
 **Left.** On a link this slow, the races still take most of it for about 3 s. `experiments/small-probes/a-step-on-a-full-link.patch` shortens that.
 It passed `ThinRoute*`, but gains little and has not been through the other suites.

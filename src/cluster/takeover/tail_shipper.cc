@@ -11,6 +11,8 @@ namespace {
 constexpr std::uint64_t kMaxBytesInFlight = 8 * kMiB;
 constexpr std::uint64_t kMaxBatchesInFlight = 512;
 constexpr int kMaxPieces = 4096;
+// The standby sees only whole batches. If one takes 5 s to cross, it leaves the shard behind.
+constexpr std::uint64_t kBatchOverTheLinkBytes = 32 * kKiB;
 
 ship::Terms with_mandate(ship::Terms terms, const mirror::ShardKey& seal) {
   terms.mandate.emplace().set_incarnation(seal.durable().incarnation());
@@ -147,11 +149,12 @@ void TailShipper::fetch() {
 void TailShipper::send_records(const std::vector<mirror::Record>& records) {
   ship::proto::ToStandby message;
   Bytes data;
+  const std::uint64_t most = pacing_ != nullptr ? kBatchOverTheLinkBytes : ship::kMaxBatchBytes;
   for (const mirror::Record& record : records) {
     if (record.end > end()) break;
     const std::uint64_t run = mirror::incarnation_at(seal_, record.end);
     const bool ends_a_run = message.has_batch() && run != sent_->exact().incarnation();
-    if (ends_a_run || data.size() + record.payload.size() > ship::kMaxBatchBytes ||
+    if (ends_a_run || (!data.empty() && data.size() + record.payload.size() > most) ||
         message.batch().vouchers_size() == kMaxPieces) {
       send(message, std::exchange(data, {}));
       message.Clear();
