@@ -497,6 +497,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An order that had stalled acted on what its plan never saw (K12, N62)](bugs/stalled-orders.md)
 - [A dead host's backlog ignores the cap (N77)](bugs/stand-in-ignores-the-cap.md)
 - [A mirrored host that died in a backlog was left behind](bugs/stand-in-is-left-behind.md)
+- [A stand-in was left behind on a thin link](bugs/stand-ins-batch-outlasts-the-patience.md)
 - [A starved standby copy kept the stream, and held the whole image back](bugs/starved-copy-keeps-the-stream.md)
 - [`status` buried the wait for `confirm` (K37)](bugs/status-buries-the-wait-for-confirm.md)
 - [An old owner that stepped down zeroed an adopted file](bugs/stepping-down-wipes-an-adopted-file.md)
