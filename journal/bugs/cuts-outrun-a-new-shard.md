@@ -40,12 +40,13 @@ while its own is earlier. A like wait for an heir was built, and proved needless
 **Found** by reading. The standby's refusal of an unknown layout stops commits only if they wait for that shard. One that is left behind or detached stops nothing,
 so the rest of the database passed for whole if the source was lost before the standby had the config.
 
-**Fix.** A hello names each volume of the databases that span shards, with its database. And the wait is now a volume's, whichever shard gets it: that shard may be left behind a moment later.
+**Fix.** A hello names each volume of the databases that span shards, with its database. And a volume that joins a detached shard waits as those of a new one do.
 
-**Cost.** Such a volume opens a write of etcd later, and the rest of its database ships once the standby has the config.
+**What failed.** Making every such volume wait, since its shard may be left behind a moment later. Beside a dead host it then waited for ever, which three tests of `test_two_images.py` showed.
+Excusing kin that are left behind was a race: the source forgets which those are while it greets anew.
 
-The first version also waited for a dead host whose shard was detached or left behind, and so for ever. Two tests of `test_two_images.py` showed it.
+**Cost.** The rest of such a database ships once the standby has the config.
 
-**What is left,** by reading. Such a shard that comes back could join the cuts before it has polled the config. The new volume's shard would have to be left behind, and the source lost, within those seconds.
+**What is left,** by reading. A kin's host that missed the reload ships under its old hello until it has polled. The new volume's shard would have to be left behind, and the source lost, in that time.
 
-**Tests.** `NewKin.SoDoesAVolumeThatJoinsAnOldShard` and `NewShard.NorBeforeOneThatGivesADetachedShardAVolume`.
+**Tests.** `NewKin.SoDoesAVolumeThatJoinsAShardOutsideTheCuts` and `NewShard.NorBeforeOneThatGivesADetachedShardAVolume`.

@@ -13,6 +13,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N195 | By reading: a node that has [lost its file `owners`](../reviews/changed-with-the-vote.md) takes that for an upgrade, and votes at once. And `confirm --trust-etcd` passes over a vote for a later owner that it can see. | None yet |
 | N186 | By reading: a replaced host's [stale layout](old-host-shrinks-the-image.md) that only lacks a later volume or restore is still taken by the standby, until the right host calls. | None yet |
 | N187 | By reading: [an heir](../decisions/heir-ships.md) takes any position of the standby before its seal for its own. A site that went back as a whole, was told `confirm`, and lost a host in the same outage would overwrite the standby unwarned. | None yet |
+| N177 | By reading: a host that missed the reload [ships under its old hello](cuts-outrun-a-new-shard.md) after its database gained a volume in another old shard. If that shard is left behind and the source is lost before the host polls, the rest passes for whole. | None yet |
 | N149 | Where clients write, as on a promoted site, [a full disk](full-disk-ends-a-snapshot.md) still ends the oldest named snapshot on that copy, since writes may not wait for it. | None: it is the chosen trade |
 | K26 | Under a plain name, [a dead client's delayed write](../decisions/who-may-write.md) can still land through a proxy, if its successor is behind one too, has only read or has left. The node cannot tell, and `@exclusive` ends it. | None: no fix can exist |
 | K16 | [Another group's folder](shard-of-another-group-is-promoted.md) passes if nobody who answers contradicts it: one from before the upgrade, or a promoted trial's beside an empty etcd. | None yet |

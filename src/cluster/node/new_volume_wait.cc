@@ -6,7 +6,6 @@
 #include "group/config_keeper.h"
 #include "group/needed_config.h"
 #include "node/layouts.h"
-#include "source/primary.h"
 #include "source/source_site.h"
 #include "wire/members.h"
 
@@ -16,13 +15,15 @@ constexpr Nanos kAskInterval = 100ms;
 }
 
 void note_new_volume(Copy& copy, const config::Volume& volume) {
+  // Commits that have its shard wait for the layout that has the volume.
+  if (wire::is_member(copy.record, copy.shard.name)) return;
   if (copy.config.replicate && !group::kin_of(copy.config, copy.shard, volume.database).empty()) {
     copy.disk.state().add_new_volumes(volume.name);
   }
 }
 
-NewVolumeWait::NewVolumeWait(Copy& copy, source::Primary& primary)
-    : copy_(copy), primary_(primary), timer_(copy.env.loop.timer([this] { ask(); })) {
+NewVolumeWait::NewVolumeWait(Copy& copy)
+    : copy_(copy), timer_(copy.env.loop.timer([this] { ask(); })) {
   begin();
 }
 
@@ -48,22 +49,12 @@ const std::string& NewVolumeWait::owner_of(const std::string& shard) const {
       .owner();
 }
 
-// Of commits that have this one, so that the rest of the database cannot pass for whole.
-bool NewVolumeWait::is_left_out(const std::string& shard) const {
-  if (!wire::is_member(copy_.record, copy_.shard.name)) return false;
-  admin::proto::ShardStatus status;
-  primary_.describe(status);
-  return !wire::is_member(copy_.record, shard) ||
-         std::ranges::count(status.left_behind(), std::to_underlying(wire::shard_id(shard))) > 0;
-}
-
 std::vector<std::string> NewVolumeWait::awaited_by(const std::string& volume) const {
   const config::Volume* own = configured_as(copy_.shard, volume);
   if (own == nullptr || std::ranges::count(copy_.disk.state().new_volumes(), volume) == 0)
     return {};
   std::vector<std::string> kin = group::kin_of(copy_.config, copy_.shard, own->database);
   std::erase_if(kin, [this](const std::string& shard) {
-    if (is_left_out(shard)) return true;
     return demanded_.contains(shard) &&
            (owner_of(shard) == copy_.node.name || informed_.contains(owner_of(shard)));
   });

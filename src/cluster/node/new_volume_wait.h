@@ -10,10 +10,6 @@
 #include "group/lines.h"
 #include "node/role.h"
 
-namespace tidemark::source {
-class Primary;
-}
-
 namespace tidemark::node {
 
 // In the shard's state, to be stored with the layout that first has the volume.
@@ -21,7 +17,7 @@ void note_new_volume(Copy& copy, const config::Volume& volume);
 
 class NewVolumeWait {
  public:
-  NewVolumeWait(Copy& copy, source::Primary& primary);
+  explicit NewVolumeWait(Copy& copy);
 
   void begin();  // Anew, whenever the state has gained volumes.
   void cancel();
@@ -37,10 +33,7 @@ class NewVolumeWait {
   void demand_config(const std::string& shard);
   const group::proto::Version& own_config() const;
 
-  bool is_left_out(const std::string& shard) const;
-
   Copy& copy_;
-  source::Primary& primary_;
   std::set<std::string> informed_;  // Nodes.
   std::set<std::string> demanded_;  // Shards whose key in etcd has this config.
   std::optional<group::Lines> lines_;

@@ -60,7 +60,7 @@ class ServedVolumes {
   Copy& copy_;
   source::Primary& primary_;
   Renaming renaming_{copy_};
-  NewVolumeWait new_volume_wait_{copy_, primary_};
+  NewVolumeWait new_volume_wait_{copy_};
   Lsn began_at_ = copy_.disk.store().head();
   std::map<std::string, std::unique_ptr<source::Copier>> copiers_;
   using Exports = std::map<std::string, std::vector<std::weak_ptr<nbd::Export>>>;  // By volume.

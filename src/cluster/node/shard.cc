@@ -175,9 +175,7 @@ Status Shard::take(NextRole next) {
 Status Shard::found() {
   *disk.state().mutable_record() = record;
   disk.state().set_served_epoch(epoch());
-  if (!wire::is_member(record, shard.name)) {
-    for (const config::Volume& volume : shard.volumes) note_new_volume(*this, volume);
-  }
+  for (const config::Volume& volume : shard.volumes) note_new_volume(*this, volume);
   take_volumes_at(*this, Lsn{UINT64_MAX});
   change_role({});
   return {};

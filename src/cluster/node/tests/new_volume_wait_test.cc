@@ -47,13 +47,13 @@ TEST_F(NewKin, WaitsForAHostThatMissedTheReload) {
   EXPECT_TRUE(opens("s0.log2"));
 }
 
-TEST_F(NewKin, SoDoesAVolumeThatJoinsAnOldShard) {
+TEST_F(NewKin, SoDoesAVolumeThatJoinsAShardOutsideTheCuts) {
+  for (const std::string& node : group.file.nodes_of("west")) {
+    group.world.network().partition("east", node);  // So that it never joins them.
+  }
   group.file.shards["new"].volumes = {{"box", kSize, "box"}};
   ASSERT_OK(group.reload());
   run_for(5s);
-  for (const std::string& node : group.file.nodes_of("west")) {
-    group.world.network().partition("east", node);  // So that no commit leaves s0 behind.
-  }
   group.world.network().isolate("east-0");
   group.world.etcd("east").faults().unreachable_from.insert("east-0");
   run_for(10s);
