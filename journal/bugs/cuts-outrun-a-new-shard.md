@@ -49,4 +49,4 @@ Excusing kin that are left behind was a race: the source forgets which those are
 
 **What is left,** by reading. A kin's host that missed the reload ships under its old hello until it has polled. The new volume's shard would have to be left behind, and the source lost, in that time.
 
-**Tests.** `NewKin.SoDoesAVolumeThatJoinsAShardOutsideTheCuts` and `NewShard.NorBeforeOneThatGivesADetachedShardAVolume`.
+**Test.** `NewShard.NorBeforeOneThatGivesADetachedShardAVolume`. None shows the wait in a detached shard: the one tried kept its shard out by cutting the link, and failed.

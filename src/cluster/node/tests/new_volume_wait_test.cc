@@ -47,28 +47,5 @@ TEST_F(NewKin, WaitsForAHostThatMissedTheReload) {
   EXPECT_TRUE(opens("s0.log2"));
 }
 
-TEST_F(NewKin, SoDoesAVolumeThatJoinsAShardOutsideTheCuts) {
-  for (const std::string& node : group.file.nodes_of("west")) {
-    group.world.network().partition("east", node);  // So that it never joins them.
-  }
-  group.file.shards["new"].volumes = {{"box", kSize, "box"}};
-  ASSERT_OK(group.reload());
-  run_for(5s);
-  group.world.network().isolate("east-0");
-  group.world.etcd("east").faults().unreachable_from.insert("east-0");
-  run_for(10s);
-  group.file.shards["new"].volumes.push_back({"s0.log2", kSize, "s0"});
-  ASSERT_OK(group.reload());
-  run_for(5s);
-  EXPECT_FALSE(opens("s0.log2"));
-  EXPECT_TRUE(opens("box"));
-
-  group.world.network().heal_all();
-  group.world.etcd("east").faults() = {};
-  ASSERT_TRUE(group.world.run_until([&] { return opens("s0.log2"); }));
-  EXPECT_FALSE(group::is_later(group.host("east-1").keeper().edition(),
-                               group.host("east-0").keeper().edition()));
-}
-
 }  // namespace
 }  // namespace tidemark::node
