@@ -18,6 +18,17 @@ Commits 32d0a8a7 and 32091dcb in turn, on 32 quiet virtual EPYC cores, in runs o
 The added cost is at the source. The levers had been measured only on a busy machine, and [early hedging](../decisions/hedging.md) not at the peak at all.
 [On machines of their own](where-the-time-goes.md), the two builds cost the same.
 
+The cost follows the lane's thread. These are runs of 15 s on 943aea41 with `experiments/record-layer/switches.patch`, always in this order. The machine's host was busy in the first two rounds.
+
+| | µs at the source | Thousands/s | p99, s |
+|---|---|---|---|
+| As it is | 289, 205, 132 | 54, 83, 146 | 20, 17, 4.8 |
+| The old rule of hedging | 183, 162, 132 | 94, 110, 146 | 12, 14, 2.7 |
+| No thread for the lane | 119, 119, 121 | 148, 149, 146 | 2.9, 2.0, 6.0 |
+| Both | 119, 120, 118 | 147, 147, 150 | 3.9, 4.3, 0.34 |
+
+A guess: a mirror that answers at once makes frames smaller, so a full machine no longer gains from batching.
+
 ## One host on a disk
 
 `tidemark-lab bench host --servers replicated --rate 13500 --duration 30s`, with ext4 and volumes that fit in memory. All three shards were mirrored. nbdkit was not run.
