@@ -24,6 +24,9 @@ CLI::App& add_site_command(CLI::App& app, const std::string& name, const std::st
 
 // The NBD URI of one of a node's exports.
 std::string uri_of(const config::Node& node, const std::string& volume);
+// The same over TLS, if the node offers that.
+std::string uri_of(const config::Config& config, const config::Node& node,
+                   const std::string& volume);
 
 void add_certs_command(CLI::App& app);
 void add_doctor_command(CLI::App& app);
@@ -32,6 +35,7 @@ void add_group_commands(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_exports_command(CLI::App& app);
 void add_limit_command(CLI::App& app);
+void add_log_command(CLI::App& app);
 void add_map_commands(CLI::App& app);
 void add_move_command(CLI::App& app);
 void add_node_command(CLI::App& app);

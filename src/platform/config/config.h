@@ -35,6 +35,9 @@ struct Node {
   // ranges of their own. Set it only on a network that you trust. See
   // journal/decisions/nbd-server.md.
   std::optional<Address> nbd_address;
+  // NBD over TLS, for the group's keys, so that backups and drills can run on other machines. Off,
+  // since it takes a port. Set it for those. See journal/decisions/keys-and-roles.md.
+  std::optional<Address> nbds_address;
   // Metrics and the status page, which let a monitor see the lag without the operator's key; that
   // gain has no figure. Off, since anyone who reaches the port can read them. Scraped 97 to 99
   // times a second, they took about 7% of a core. Set it if you monitor the group. See
@@ -79,6 +82,7 @@ struct History {
   // For each drill or verify.
   std::uint64_t view_size = 64 * kGiB;
   std::uint64_t view_memory = 256 * kMiB;
+  Nanos longest_lock = 90 * 24h;  // Of a snapshot.
 
   bool operator==(const History&) const = default;
 };

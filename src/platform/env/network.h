@@ -26,8 +26,12 @@ inline constexpr std::uint64_t kMaxMessageBytes = 64 * kMiB;  // A larger one cl
 
 // What the peer's certificate proves.
 struct Peer {
-  std::string name;  // A node's name, or an operator's.
+  // A key that may do less than an operator's. It reaches few services; see os/gate.h.
+  enum class Guest : std::uint8_t { kNo, kViewer, kBackup };
+
+  std::string name;  // A node's name, or a key's. A guest never has a node's.
   bool is_operator = false;
+  Guest guest = Guest::kNo;
 };
 
 struct ChannelEvents {

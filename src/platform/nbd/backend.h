@@ -64,6 +64,7 @@ class Export {
   virtual void block_status(std::uint64_t offset, std::uint64_t length,
                             Callback<Result<std::vector<Run>>> done) = 0;
   virtual std::shared_ptr<Bitmap> bitmap() { return nullptr; }
+  virtual std::string made_by() const { return {}; }  // Of a snapshot: the name of that key.
 };
 
 class Catalog {

@@ -101,7 +101,7 @@ void Connection::on_handshake_step(const Result<bool>& is_done) {
 Status Connection::check_peer() {
   const auto subject = tls_->peer();
   TRY(subject);
-  const auto& [group, name, role, hosts] = *subject;
+  const auto& [group, name, role, hosts, born] = *subject;
   if (group != transport_.group) {
     return fail("the certificate of '{}' is for group '{}', not '{}'", name, group,
                 transport_.group);

@@ -7,6 +7,7 @@
 
 #include "os/clock.h"
 #include "os/disk.h"
+#include "os/gate.h"
 #include "os/network.h"
 #include "os/reactor.h"
 #include "os/scheduling.h"
@@ -51,6 +52,7 @@ class SystemRuntime final : public Runtime {
   env::Poller& loop() override { return *reactor_; }
   env::Disk& disk() override { return disk_; }
   env::Network& network() override { return *network_; }
+  Gate& gate() override { return gate_; }
   void set_excuse(std::string excuse) override { excuse_ = std::move(excuse); }
 
   void on_signal(int number, Callback<> handler) override {
@@ -62,6 +64,7 @@ class SystemRuntime final : public Runtime {
  private:
   Disk disk_;
   std::string excuse_;
+  Gate gate_;
   std::unique_ptr<env::Clock> clock_;
   std::unique_ptr<Reactor> reactor_;
   std::unique_ptr<env::Network> network_;

@@ -10,6 +10,7 @@
 
 namespace tidemark::os {
 
+class Gate;
 class Introducer;
 
 // Destroy everything that was made from it first.
@@ -27,6 +28,7 @@ class Runtime {
   virtual env::Poller& loop() = 0;
   virtual env::Disk& disk() = 0;
   virtual env::Network& network() = 0;
+  virtual Gate& gate() = 0;  // Of that network.
   // What callers are told while a service is not offered. Empty: only that.
   virtual void set_excuse(std::string excuse) = 0;
 

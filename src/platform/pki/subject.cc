@@ -21,7 +21,7 @@ std::string field(const X509& certificate, int nid) {
 }  // namespace
 
 std::string_view role_name(Role role) {
-  static constexpr std::array kNames{"node", "operator", "etcd"};
+  static constexpr std::array kNames{"node", "operator", "etcd", "backup", "viewer"};
   return kNames.at(std::to_underlying(role));
 }
 

@@ -3,6 +3,7 @@
 
 #include <openssl/types.h>
 
+#include <cstdint>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,7 +12,7 @@
 
 namespace tidemark::pki {
 
-enum class Role { kNode, kOperator, kEtcd };
+enum class Role { kNode, kOperator, kEtcd, kBackup, kViewer };
 std::string_view role_name(Role role);
 
 struct Subject {
@@ -19,6 +20,8 @@ struct Subject {
   std::string name;
   Role role = Role::kNode;
   std::vector<std::string> hosts;  // IP addresses or DNS names, for clients that check them.
+  // When its key was made, which a renewal keeps. Zero for a key that `certs issue` did not make.
+  std::int64_t born_unix_ms = 0;
 };
 
 // Leaves `hosts` empty. Verifies nothing.

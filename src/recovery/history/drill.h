@@ -21,6 +21,7 @@ class Drill : public std::enable_shared_from_this<Drill> {
                                     std::shared_ptr<nbd::Bitmap> bitmap = nullptr);
   Snapshot& snapshot() const { return *snapshot_; }
   std::uint64_t written_bytes() const { return written_bytes_; }
+  void set_made_by(std::string key) { made_by_ = std::move(key); }  // Its exports say so.
 
  private:
   class Volume;
@@ -31,6 +32,7 @@ class Drill : public std::enable_shared_from_this<Drill> {
   std::unique_ptr<PartnerView> partner_;
   Access access_;
   std::uint64_t written_bytes_ = 0;
+  std::string made_by_;
 };
 
 }  // namespace tidemark::history

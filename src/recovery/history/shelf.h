@@ -67,6 +67,10 @@ class Shelf {
   void rename_exports(VolumeId volume, Callback<Status> done);
   // Of the exports that are open, also by a former name.
   std::vector<std::shared_ptr<Snapshot>> exported_views() const;
+  // Fails unless that key has made each of them that is still kept.
+  Status check_made_by(const std::string& key, const std::vector<std::uint64_t>& ids) const;
+  // Fails if going back to that point would end a snapshot that is locked.
+  Status check_no_lock_after(const proto::Point& point) const;
   void remove(const proto::DeleteSnapshots& order, Callback<Status> done);
   void expire();  // Call it often.
   void give_up_oldest(Among among, const std::string& reason);
@@ -112,6 +116,7 @@ class Shelf {
 
   std::vector<undo::Held> holds() const;
   bool is_pledged(const Entry& entry) const;
+  bool is_locked(const Entry& entry) const;
   void take_up(const proto::NamedSnapshot& about, const Found& found);
   void note_place(Entry& entry) const;  // Of its hold, for the file.
   void delete_entry(Entry& entry, bool keeps_changes, const std::string& reason);

@@ -19,6 +19,7 @@ struct SnapshotOrder {
   bool is_of_second_copies = false;  // The site is a promoted source, which commits among those.
   bool may_be_partial = false;       // It leaves out any database that its cut lacks.
   bool is_expendable = false;        // It ends sooner than let replication wait for disk space.
+  Nanos lock{};                      // For so long, no order ends it.
 };
 
 // What a promoted source's second copies say as standbys. The owners then say nothing.
