@@ -15,20 +15,25 @@
 
 namespace tidemark::simulator {
 
+class Seating;
+
 class Hosts {
  public:
   Hosts(fake::World& world, config::Config config);  // Starts no node.
   ~Hosts();
 
   fake::World& world() const { return world_; }
-  // The operator's file. References to either stay valid, and keep their content.
-  const config::Config& config() const { return files_.back().document.config; }
+  // The operator's file. References to either stay valid, and keep their content, but for the
+  // seats, which are the latest that any node has had.
+  const config::Config& config() const { return files_.back().seated; }
   const Parts& parts() const { return files_.back().parts; }
   // What a command at the site acts on: not a file that awaits its reload, if any node runs there.
   config::Config held_config(const std::string& site) const;
   bool was_added(const Part& part) const { return !files_.front().parts.contains(part.name); }
   // The nodes of the site that any version of the file has given a copy of the shard.
   std::set<std::string> holders_of(const std::string& shard, const std::string& site) const;
+  void follow_rosters();  // It does so every few milliseconds by itself.
+  std::uint64_t moved_copies() const { return moved_copies_; }
   // Copies it to every host that has no file of its own. A node that it adds waits for install().
   void edit(config::Config file);
   // From now on this is the file on that host. Its node goes on running.
@@ -104,6 +109,7 @@ class Hosts {
   struct File {
     const config::Document& document;
     Parts parts;
+    config::Config seated = document.config;
   };
   struct Host {
     config::Config config;
@@ -135,6 +141,8 @@ class Hosts {
   std::map<std::string, Nanos> troubled_at_;
   std::map<std::string, Nanos> dark_until_;
   Wounds wounds_;
+  std::shared_ptr<Seating> seating_;
+  std::uint64_t moved_copies_ = 0;
 };
 
 }  // namespace tidemark::simulator

@@ -13,6 +13,8 @@
 
 namespace tidemark::group {
 
+class RosterBook;
+
 class ConfigKeeper {
  public:
   ConfigKeeper(env::Env env, Seat seat, Follower& follower);
@@ -21,13 +23,15 @@ class ConfigKeeper {
   Status start();
   // Begins to take an edition, unless it is busy or has a later one. `judged` is told of a refusal,
   // or that there is none, perhaps before this returns.
-  void offer(const Edition& edition, Callback<Status> judged = [](const Status&) {}) {
+  void offer(
+      const Edition& edition, Callback<Status> judged = [](const Status&) {}) {
     take(edition, Origin::kOutside, std::move(judged));
   }
 
   const Seat& seat() const { return seat_; }
   const Edition& edition() const { return edition_; }  // That it runs on.
   std::uint64_t fingerprint() const { return fingerprint_; }
+  RosterBook& rosters() const { return *rosters_; }
   std::string problem() const;
   bool misses_the_other_site() const;
   // A reload that is still running was judged here, and is to take something away.
@@ -41,8 +45,10 @@ class ConfigKeeper {
     kOutside,  // An operator, or the other site.
   };
 
-  void take(const Edition& edition, Origin origin, Callback<Status> judged = [](const Status&) {});
+  void take(
+      const Edition& edition, Origin origin, Callback<Status> judged = [](const Status&) {});
   void listen();
+  Result<config::Document> open(const Edition& edition) const;  // With the rosters.
   void begin(Edition edition);
   void run_on(Edition edition, config::Document document);
   void log_whether_the_file_differs() const;
@@ -88,6 +94,7 @@ class ConfigKeeper {
   wire::CallerId rehearsed_for_{};
   std::set<wire::CallerId> removers_;
   std::uint64_t rehearsed_at_poll_ = 0;
+  std::shared_ptr<RosterBook> rosters_;
   std::optional<Search> search_;
   std::optional<wire::Callers<proto::Request>> callers_;
   Lines lines_{env_};

@@ -63,6 +63,7 @@ class Follower {
   virtual void retire(const Edition& edition) = 0;
   // An operator has handed it the config that it runs on.
   virtual void take_again() = 0;
+  virtual void follow_rosters() {}  // The keeper has stored later ones.
   virtual void stop_serving() = 0;  // Until it is restarted.
 };
 

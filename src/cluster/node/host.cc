@@ -220,4 +220,6 @@ void Host::take_again() {
   }
 }
 
+void Host::follow_rosters() {}
+
 }  // namespace tidemark::node

@@ -8,6 +8,9 @@
 
 namespace tidemark::node {
 
+class Mover;
+class Strays;
+
 class Host : public nbd::Catalog, private group::Follower {
  public:
   // For what else in the process depends on the config.
@@ -48,6 +51,7 @@ class Host : public nbd::Catalog, private group::Follower {
   Result<DiskJob> prepare(config::Document next) override;
   void retire(const group::Edition& edition) override;
   void take_again() override;
+  void follow_rosters() override;
   void stop_serving() override {
     shut_down([] {});
   }
@@ -56,6 +60,7 @@ class Host : public nbd::Catalog, private group::Follower {
   Result<DiskJob> check(config::Config& next, bool is_dry_run) const;
   config::Config as_it_fits(config::Config config) const;  // Blocks.
   void follow_document();
+  void tend_moves();
 
   env::Env env_;
   config::Config& config_;
@@ -65,6 +70,8 @@ class Host : public nbd::Catalog, private group::Follower {
   Events events_;
   std::unique_ptr<Node> node_;
   group::ConfigKeeper keeper_;
+  std::shared_ptr<Mover> mover_;  // These two, once any shard has a roster.
+  std::shared_ptr<Strays> strays_;
 };
 
 }  // namespace tidemark::node

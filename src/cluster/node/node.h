@@ -46,6 +46,7 @@ class Node : public nbd::Catalog {
   // Call these before and after the config is overwritten, in one turn.
   void drop_shards_not_in(const config::Config& next);
   void follow_config(const config::Config& before);
+  void follow_rosters(const config::Config& before);  // Instead, if only seats have changed.
   // Ends their clients, and takes no more until the next config: their names are others' by now.
   void withdraw(const std::set<std::string>& volumes);
   bool is_reloading() const;

@@ -18,6 +18,7 @@ class Receiving : public Role {
   using Role::Role;
 
   Status follow() override;
+  void follow_rosters();
   bool is_settled() const override { return is_current() && !is_draining_; }
   bool is_busy() const override { return is_dropping_staging_; }
   void on_store_progress() override;

@@ -45,6 +45,7 @@ class Copy {
   bool is_owner() const;
   const wire::Owner& last_move() const { return wire::last_move(record.epoch(), shard.name); }
   bool is_local_copy() const;  // As in Situation.
+  bool is_extra() const;       // As in config::Seats. An owner never is.
   bool is_quiesced() const { return disk.state().quiesced_epoch() == epoch(); }
   std::string other_copy() const;  // Its node. Empty if there is none.
   ship::proto::Layout layout() const;

@@ -50,6 +50,8 @@ class Shard final : private Copy {
 
   // The config was `before` until now. A shard with clients goes on serving.
   void follow_config(const config::Config& before);
+  void follow_rosters();  // Only its seats have changed.
+  std::optional<admin::proto::ShardStatus> status_as_extra(const wire::SiteRecord& known) const;
   // The bytes that were written to its drill, if a change to or from that config ends one.
   std::optional<std::uint64_t> drill_ended_by(const config::Config& other) const;
   bool is_changing_volumes() const;

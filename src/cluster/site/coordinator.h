@@ -27,6 +27,8 @@ struct Members {
   std::set<std::string> nodes;
   std::set<std::string> shards;  // That the config names. No other becomes a member.
   std::vector<wire::Database> databases;
+  // Of the shards whose copies have moved: the nodes whose offers count.
+  std::map<std::string, std::vector<std::string>> copies;
 };
 
 // On a record from another node or from etcd, which may name an epoch that no operator began.

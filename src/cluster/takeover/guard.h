@@ -78,6 +78,8 @@ class Guard {
   bool are_neighbours_silent() const { return neighbours_.are_silent(); }
   // Whether the key has a value that allows that, or may get one from a swap in doubt.
   bool may_be_handed_over() const;
+  // Its present voters have decided for it, and the key can name no other heir than theirs.
+  bool has_settled_voters() const;
   std::string claim_problem() const { return claim_ ? claim_->problem() : ""; }
   const std::string& etcd_problem() const { return key_.problem(); }
   bool takes_writes() const { return is_present_ && has_title_ && !disk_.holds_writes(); }
@@ -190,11 +192,12 @@ class Guard {
   Nanos unshipped_since_{};
   bool has_links_backlog_ = false;  // It arose while no neighbour could ship either.
   DiskWatch disk_{store_, env_.disk, options_.folder};
-  std::optional<Lsn> last_delivered_;  // It outlasts the sender.
-  bool has_title_ = true;              // It knows that the shard has not been handed over.
-  std::unique_ptr<Claim> claim_;       // Since the last value of the key that was not its own.
-  mirror::proto::Win won_;             // For the key.
-  bool has_named_an_heir_ = false;     // With no bar, in the key or in a swap in doubt.
+  std::optional<Lsn> last_delivered_;   // It outlasts the sender.
+  bool has_title_ = true;               // It knows that the shard has not been handed over.
+  std::unique_ptr<Claim> claim_;        // Since the last value of the key that was not its own.
+  std::vector<std::string> won_among_;  // The voters of its last claim that won.
+  mirror::proto::Win won_;              // For the key.
+  bool has_named_an_heir_ = false;      // With no bar, in the key or in a swap in doubt.
   mirror::ShardKey::Cause cause_ = mirror::ShardKey::HUNG_DISK;  // Of a seal that it writes.
   bool is_claimed_ = false;
   bool is_present_ = true;

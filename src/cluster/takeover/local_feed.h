@@ -36,9 +36,10 @@ class LocalFeed {
   };
 
   LocalFeed(env::Env env, ship::Outbox& outbox, ship::Terms terms, Aim aim, Events events);
-  ~LocalFeed() { outbox_.spare_from(std::nullopt); }
+  ~LocalFeed() { spare_from(std::nullopt); }
 
   const Aim& aim() const { return aim_; }
+  void set_extra(bool is_extra) { is_extra_ = is_extra; }  // The outbox then spares nothing for it.
   // A cut of which a command has a view is named to any copy, so that it can have the same there.
   void on_complete(const cut::CompleteCut& cut, bool is_viewed);
   void pump();  // Call when the journal has grown or a cut was decided.
@@ -71,6 +72,9 @@ class LocalFeed {
   bool is_whole(const ship::proto::Progress& held) const;
   bool has_room_for_a_body() const;
   void time_the_copy();
+  void spare_from(std::optional<Lsn> lsn) {
+    if (!is_extra_) outbox_.spare_from(lsn);
+  }
   void send_up_to(Lsn to, const cut::CompleteCut* cut, const std::optional<HeldTail>& tail);
   void ask_digests(const ship::proto::DigestRequest& request);
   void send_differences();
@@ -103,6 +107,7 @@ class LocalFeed {
   std::uint64_t taken_ = 0;  // Batches, on this channel.
   bool is_reading_ = false;  // The journal.
   bool is_trickle_due_ = false;
+  bool is_extra_ = false;
   Lsn awaited_{};  // Where the answerable records ended at `awaited_since_`.
   Nanos awaited_since_{};
   std::string problem_;

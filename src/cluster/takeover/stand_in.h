@@ -18,6 +18,7 @@ class StandIn {
     std::string owner;
     std::set<std::string> companions;  // As in group/companions.h, if it has a local copy.
     std::string third_voter;           // Likewise.
+    std::string extra_copy;            // While a copy moves. A seal may name it as the heir.
   };
 
   // `seal` has been read from etcd. `on_end` is SealWatch's.

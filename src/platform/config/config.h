@@ -62,10 +62,23 @@ struct Volume {
   std::uint64_t born = 0;
 };
 
+// Where a shard's copies lie in one site, if the order of nodes does not say. See group/rosters.h.
+struct Seats {
+  std::vector<std::string> members;  // The shard's home first, while it is one.
+  std::uint64_t version = 0;         // Of its roster.
+  // While a copy moves: the node that is no member yet or no more, and the member that stays.
+  std::string extra;
+  std::string stayer;
+  std::vector<std::string> former;  // The members before, once `extra` is one of those.
+
+  bool operator==(const Seats&) const = default;
+};
+
 struct Shard {
   std::string name;
   std::map<std::string, std::string> home;  // The home node in each site, by site name.
   std::vector<Volume> volumes;
+  std::map<std::string, Seats> seats;  // By site. No file sets these.
 };
 
 // Whether a source shard sends its newest records to two other nodes of its site before answering.
@@ -96,6 +109,11 @@ struct Failover {
   // A shard whose node has failed is handed to its local copy after this long. None: only by order.
   std::optional<Nanos> move_after = 15s;
 };
+
+// Empty ones if it has none there.
+const Seats& seats_of(const Shard& shard, const std::string& site);
+// Its first member there. That is the file's home, unless the copy has been moved from that node.
+const std::string& home_of(const Shard& shard, const std::string& site);
 
 struct Config {
   std::string group;
@@ -139,15 +157,12 @@ struct Config {
   // copies: those of other racks first. Without racks, they go by name, from the next on.
   std::vector<std::string> neighbours_of(const std::string& node,
                                          std::size_t most = SIZE_MAX) const;
-  // The nodes of `site` that hold `shard`: its home, and the home's first neighbour. For who serves
-  // it, see group/placement.h.
+  // The nodes of `site` that hold `shard`: the members of its seats, or else its home and the
+  // home's first neighbour. For who serves it, see group/placement.h.
   std::vector<std::string> copies_of(const Shard& shard, const std::string& site) const;
   // The first of those in the site of `node` that is another node. Empty if there is none.
   std::string partner_of(const Shard& shard, const Node& node) const;
-  bool has_copy_on(const std::string& shard, const Node& node) const {
-    return shards.contains(shard) &&
-           std::ranges::count(copies_of(shards.at(shard), node.site), node.name) > 0;
-  }
+  bool has_copy_on(const std::string& shard, const Node& node) const;  // An extra one counts.
   std::vector<std::string> nodes_of(const std::string& site) const {
     std::vector<std::string> names;
     for (const auto& [name, node] : nodes) {

@@ -56,7 +56,19 @@ std::vector<std::string> Config::neighbours_of(const std::string& node, std::siz
   return chosen;
 }
 
+const Seats& seats_of(const Shard& shard, const std::string& site) {
+  static const Seats none;
+  const auto seats = shard.seats.find(site);
+  return seats == shard.seats.end() ? none : seats->second;
+}
+
+const std::string& home_of(const Shard& shard, const std::string& site) {
+  const Seats& seats = seats_of(shard, site);
+  return seats.members.empty() ? shard.home.at(site) : seats.members.front();
+}
+
 std::vector<std::string> Config::copies_of(const Shard& shard, const std::string& site) const {
+  if (const Seats& seats = seats_of(shard, site); !seats.members.empty()) return seats.members;
   const std::string& home = shard.home.at(site);
   std::vector<std::string> copies = neighbours_of(home, standby_copies - 1);
   copies.insert(copies.begin(), home);
@@ -64,9 +76,18 @@ std::vector<std::string> Config::copies_of(const Shard& shard, const std::string
 }
 
 std::string Config::partner_of(const Shard& shard, const Node& node) const {
+  if (const Seats& seats = seats_of(shard, node.site); seats.extra == node.name)
+    return seats.stayer;
   std::vector<std::string> copies = copies_of(shard, node.site);
   std::erase(copies, node.name);
   return copies.empty() ? "" : copies.front();
+}
+
+bool Config::has_copy_on(const std::string& shard, const Node& node) const {
+  const auto found = shards.find(shard);
+  return found != shards.end() &&
+         (seats_of(found->second, node.site).extra == node.name ||
+          std::ranges::count(copies_of(found->second, node.site), node.name) > 0);
 }
 
 }  // namespace tidemark::config

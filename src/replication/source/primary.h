@@ -108,6 +108,12 @@ class Primary {
   void start_sender();
   void stop_sender();
   void aim_local_feed();
+  // --- In primary_rosters.cc
+  void trade_feeds(const takeover::LocalFeed::Aim& local);
+  void aim_extra_feed();
+  std::optional<Lsn> local_copies_need() const;
+  void describe_move(admin::proto::LocalCopy& status) const;
+
   bool rests_on_local_copy() const { return local_feed_ && local_feed_->aim().sends_cuts; }
   void take_cut(const cut::CompleteCut& cut);
   void ship();
@@ -139,6 +145,7 @@ class Primary {
   dedup::Finder finder_{dedup::window_bytes(store_.capacity())};
   std::unique_ptr<ship::Sender> sender_;  // While it takes part in cuts, unless it is paused.
   std::unique_ptr<takeover::LocalFeed> local_feed_;  // Beside it, unless that feeds the same copy.
+  std::unique_ptr<takeover::LocalFeed> extra_feed_;  // While a copy moves.
   std::optional<Lsn> last_committed_;                // As an earlier sender heard.
   Marks marks_;                                      // As last seen.
   bool is_paused_ = false;

@@ -44,6 +44,9 @@ class Replica {
   void set_layout(ship::proto::Layout layout);  // Of the same volumes.
   // The other site's copies, if this is a second copy and that site is rejoining. Else empty.
   void set_rejoining_copies(std::vector<std::string> nodes);
+  // At a standby. While it leads it also fills `joiner`, for which no commit waits. An extra copy
+  // never leads.
+  void set_copies(std::string partner, std::string joiner, bool is_extra);
   // A sender whose hello was in order. It replaces any earlier one.
   void connect(Sender sender, bool is_partner_sick, Callback<env::Message> send,
                Callback<Error> on_error);
@@ -67,6 +70,7 @@ class Replica {
   void lead_if_uncalled();
   void start_tail_reader();
   void start_relay();
+  void start_joiners_relay();
   void start_grace();
   void end_grace();
   void on_sick();
@@ -97,6 +101,9 @@ class Replica {
   std::vector<std::string> rejoining_copies_;
   std::optional<ship::RecentChanges> changes_since_seal_;
   std::unique_ptr<ship::Relay> rejoin_relay_;  // No commit waits for it.
+  std::string joiner_;
+  std::optional<ship::RecentChanges> joiners_changes_;
+  std::unique_ptr<ship::Relay> joiners_relay_;
   std::unique_ptr<ship::Receiver> receiver_;
   std::unique_ptr<takeover::TailReader> tail_reader_;  // In front of it, in the source site.
   bool is_from_stand_in_ = false;
@@ -104,6 +111,7 @@ class Replica {
   bool is_from_partner_ = false;
   bool is_relieving_ = false;  // The source has come from a sick partner.
   bool leads_ = false;
+  bool is_extra_ = false;
   bool is_cramped_ = false;
   bool may_extend_grace_ = false;
   std::optional<std::uint64_t> confirmed_cut_;
