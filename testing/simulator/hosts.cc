@@ -124,8 +124,8 @@ config::Config Hosts::held_config(const std::string& site) const {
 
 std::set<std::string> Hosts::holders_of(const std::string& shard, const std::string& site) const {
   std::set<std::string> holders;
-  for (const auto& [document, parts] : files_) {
-    const config::Config& config = document.config;
+  for (const File& file : files_) {
+    const config::Config& config = file.document.config;
     if (!config.shards.contains(shard)) continue;
     for (auto& node : config.copies_of(config.shards.at(shard), site)) holders.insert(node);
   }

@@ -23,8 +23,7 @@ class ConfigKeeper {
   Status start();
   // Begins to take an edition, unless it is busy or has a later one. `judged` is told of a refusal,
   // or that there is none, perhaps before this returns.
-  void offer(
-      const Edition& edition, Callback<Status> judged = [](const Status&) {}) {
+  void offer(const Edition& edition, Callback<Status> judged = [](const Status&) {}) {
     take(edition, Origin::kOutside, std::move(judged));
   }
 
@@ -45,8 +44,7 @@ class ConfigKeeper {
     kOutside,  // An operator, or the other site.
   };
 
-  void take(
-      const Edition& edition, Origin origin, Callback<Status> judged = [](const Status&) {});
+  void take(const Edition& edition, Origin origin, Callback<Status> judged = [](const Status&) {});
   void listen();
   Result<config::Document> open(const Edition& edition) const;  // With the rosters.
   void begin(Edition edition);

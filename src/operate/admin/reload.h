@@ -19,6 +19,7 @@ struct ReloadOptions {
   bool is_dry_run = false;
   std::optional<ReloadPlan>* plan = nullptr;  // Gets it, once the nodes have checked the file.
   Nanos standby_patience{};  // For the standby's copies to follow the source's new volumes.
+  config::Reader read;       // Of the group's present config. Default: as a file.
 };
 
 // As notes::read_lagging_files.

@@ -89,6 +89,7 @@ class Session {
   std::string path_;        // Of the file.
   group::Edition edition_;  // That `config_` was taken from, if any.
   bool has_unlike_drafts_ = false;
+  std::uint64_t known_rosters_ = 0;  // As in group.proto.
   std::string group_text_;
   std::string site_;
   spdlog::logger log_;
