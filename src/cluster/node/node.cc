@@ -483,7 +483,8 @@ void Node::on_request(wire::CallerId caller, const admin::proto::Request& reques
     return;
   }
   std::string refusal;
-  if (request.order_case() != admin::proto::Request::ORDER_NOT_SET) {
+  if (request.order_case() != admin::proto::Request::ORDER_NOT_SET ||
+      (request.is_without_etcd() && admin_.peer(caller).guest != env::Peer::Guest::kNo)) {
     if (!admin_.peer(caller).is_operator) {
       refusal = "only an operator's certificate may give orders";
     } else if (request.has_try_etcd()) {

@@ -1,10 +1,15 @@
 #include "cli/command.h"
+#include "cli/decree.h"
 #include "cli/output.h"
 #include "pki/issue.h"
+#include "pki/named_key.h"
 #include "setup/bundles.h"
+#include "setup/etcd_settings.h"
 
 namespace tidemark::cli {
 namespace {
+
+constexpr std::chrono::days kNamedKeyLife{90};
 
 struct RenewOptions {
   std::string dir;
@@ -22,6 +27,96 @@ Status renew(const RenewOptions& options) {
   return {};
 }
 
+struct IssueOptions {
+  std::string dir;
+  std::string name;
+  std::string role;
+  std::optional<int> days;
+};
+
+const std::map<std::string, pki::Role>& roles() {
+  using enum pki::Role;
+  static const std::map<std::string, pki::Role> kRoles{
+      {"operator", kOperator}, {"backup", kBackup}, {"viewer", kViewer}, {"node", kNode}};
+  return kRoles;
+}
+
+Status issue(const IssueOptions& options) {
+  const pki::Role role = roles().at(options.role);
+  const auto usual = role == pki::Role::kNode ? pki::kCertificateLife : kNamedKeyLife;
+  const std::chrono::days life(options.days.value_or(usual.count()));
+  const auto bundle = setup::issue_key(options.dir, options.name, role, life);
+  TRY(bundle);
+  report() = {
+      {"name", options.name}, {"role", options.role}, {"days", life.count()}, {"bundle", *bundle}};
+  fmt::print(
+      "{} has a new {} key for {}, good for {} days. Give that folder to its holder only.\n"
+      "An earlier key of that name works until it expires, unless it has been revoked.\n",
+      *bundle, options.role, options.name, life.count());
+  if (options.name != "operator") return {};
+  fmt::print(
+      "To keep the key from `init` out of etcd, copy {} of each {}/hosts/HOST out again, and "
+      "restart etcd's members one at a time.\n",
+      setup::kEtcdIssuers, options.dir);
+  return {};
+}
+
+Status check_revocable(const Session& session, const Invocation& invocation,
+                       const std::string& name) {
+  const auto own = pki::subject_in(session.config().tls_dir, invocation.identity);
+  TRY(own);
+  if (own->name == name) {
+    return fail("this command runs on the key of {}: revoke it with another operator's", name);
+  }
+  if (name.empty() || name.size() > 64) return fail("no key can be named {:?}", name);
+  for (const auto& [site_name, site] : session.config().sites) {
+    for (std::size_t member = 0; member < site.etcd.size(); ++member) {
+      if (setup::etcd_member_name(site, member) != name) continue;
+      return fail("only etcd takes the key of {}, and etcd revokes none: replace the authority", name);
+    }
+  }
+  return {};
+}
+
+Status revoke(const Invocation& invocation, const std::string& name) {
+  const auto opened = Session::open(invocation);
+  TRY(opened);
+  Session& session = **opened;
+  TRY(check_revocable(session, invocation, name));
+  report() = {{"name", name}};
+  access::proto::Decree decree;
+  decree.set_kind(access::proto::Decree::REVOCATION);
+  decree.set_name(name);
+  decree.set_unix_ms(session.env().clock.wall() / 1ms);
+  const auto answers = proclaim(session, decree);
+  TRY(answers);
+  fmt::print("Every key that was made for {} until now is revoked.\n", name);
+  const bool is_node = session.config().nodes.contains(name);
+  if (is_node) {
+    fmt::print("That node is cut off until it has one from `tidemark certs issue {} --role node`.\n", name);
+  }
+  auto knows = [](const auto& entry) { return entry.second.knows_the_key(); };
+  if (is_node || name == "operator") {
+    fmt::print(stderr, "tidemark: etcd may still admit that key: see docs/security.md\n");
+  } else if (std::ranges::none_of(answers->replies, knows)) {
+    fmt::print(stderr, "tidemark: the log has no use of such a key: check the name\n");
+  }
+  return {};
+}
+
+void add_issue_command(CLI::App& certs) {
+  auto options = std::make_shared<IssueOptions>();
+  CLI::App& command = add_command(certs, "issue", "Make a key for one person or machine",
+                                  [options] { return issue(*options); });
+  command.add_option("name", options->name, "Whose it is")->required();
+  command.add_option("--dir", options->dir, "The folder that `tidemark init` made")->required();
+  command.add_option("--role", options->role, "What it may do")
+      ->check(CLI::IsMember({"operator", "backup", "viewer", "node"}))
+      ->required();
+  command.add_option("--days", options->days, "How long it lasts. Default: 90, or 1825 for a node")
+      ->check(CLI::Range(1, 7300));
+}
+
 }  // namespace
 
 void add_certs_command(CLI::App& app) {
@@ -35,6 +130,12 @@ void add_certs_command(CLI::App& app) {
   command.add_option("--days", options->days, "How long the certificates last")
       ->check(CLI::Range(1, 7300))
       ->capture_default_str();
+  add_issue_command(certs);
+  auto name = std::make_shared<std::string>();
+  add_site_command(certs, "revoke", "Have the nodes of both sites refuse a key from now on",
+                   [name](const Invocation& invocation) { return revoke(invocation, *name); })
+      .add_option("name", *name, "A key's name, or a node's")
+      ->required();
 }
 
 }  // namespace tidemark::cli

@@ -3,6 +3,7 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
+#include "cli/errand.h"
 #include "cli/output.h"
 #include "setup/service.h"
 
@@ -36,8 +37,10 @@ void add_config_option(CLI::App& command, std::string& path) {
 CLI::App& add_site_command(CLI::App& app, const std::string& name, const std::string& description,
                            std::function<Status(const Invocation&)> run) {
   auto invocation = std::make_shared<Invocation>();
-  CLI::App& command = add_command(app, name, description,
-                                  [invocation, run = std::move(run)] { return run(*invocation); });
+  const std::string typed = app.get_parent() == nullptr ? name : app.get_name() + " " + name;
+  CLI::App& command = add_command(app, name, description, [=, run = std::move(run)] {
+    return run_errand(typed, *invocation, run);
+  });
   add_config_option(command, invocation->config_path);
   command.add_option("--site", invocation->site, "The site to act on")->required();
   command.add_option("--identity", invocation->identity, "The certificate to use, from tls_dir")

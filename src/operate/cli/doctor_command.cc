@@ -2,6 +2,7 @@
 #include <array>
 
 #include "cli/command.h"
+#include "cli/errand.h"
 #include "cli/output.h"
 #include "cli/reader.h"
 #include "config/change.h"
@@ -61,12 +62,13 @@ setup::Report examine_group(const Invocation& invocation, const config::Document
   return report;
 }
 
-Status consult(const Invocation& invocation) {
+Status consult(Invocation invocation) {
   static constexpr std::array kLabels{"ok", "WARN", "FAIL"};
   if (invocation.identity != Invocation{}.identity)
     TRY(setup::become_service_user(invocation.config_path));
   const auto file = config::load_document(invocation.config_path);
   TRY(file);
+  invocation.identity = named_key_or(invocation.identity, file->config.tls_dir);
   const auto findings = examine_group(invocation, *file).findings;
   Json& checks = report()["checks"] = Json::array();
   for (const auto& [verdict, topic, text] : findings) {

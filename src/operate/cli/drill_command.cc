@@ -92,7 +92,7 @@ void print_exports(const Session& session, const DrillStatus& drill) {
     for (const config::Volume& volume : config.shards.at(shard).volumes) {
       if (drill.lacking_volumes.contains(volume.name)) continue;
       const auto name = drill.export_name(shard, volume.name);
-      const std::string uri = uri_of(config.nodes.at(node), name);
+      const std::string uri = uri_of(config, config.nodes.at(node), name);
       if (!speaks_json()) fmt::print("{} {}\n", volume.name, uri);
       all.push_back({{"export", name},
                      {"uri", uri},

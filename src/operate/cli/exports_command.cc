@@ -10,17 +10,28 @@
 #include "group/placement.h"
 #include "nbd/handshake.h"
 #include "restore/ended_names.h"
+#include "setup/bundles.h"
 #include "status/orders.h"
 #include "wire/owners.h"
 
 namespace tidemark::cli {
+
+constexpr auto kPathCharacters = boost::urls::unreserved_chars + '/';
+
+std::string uri_of(const config::Config& config, const config::Node& node,
+                   const std::string& volume) {
+  if (!node.nbds_address) return uri_of(node, volume);
+  const std::string folder = fmt::format("{}/{}", config.tls_dir, setup::kNbdCertificates);
+  return fmt::format("nbds://{}/{}?tls-certificates={}",
+                     config::format_address(config::as_reached(*node.nbds_address, node)), volume,
+                     boost::urls::encode(folder, kPathCharacters));
+}
 
 std::string uri_of(const config::Node& node, const std::string& volume) {
   if (node.nbd_address) {
     const config::Address address = config::as_reached(*node.nbd_address, node);
     return fmt::format("nbd://{}/{}", config::format_address(address), volume);
   }
-  constexpr auto kPathCharacters = boost::urls::unreserved_chars + '/';
   return fmt::format("nbd+unix:///{}?socket={}", volume,
                      boost::urls::encode(node.nbd_socket, kPathCharacters));
 }
@@ -30,6 +41,7 @@ namespace {
 struct Options {
   std::string node;
   bool is_exclusive = false;
+  bool uses_tls = false;
 };
 
 const std::string& node_for(const config::Config& config, const status::SiteStatus& site,
@@ -169,6 +181,7 @@ Status print_exports(const Invocation& invocation, const Options& options) {
     }
     const status::Coverage& coverage = witness->coverage;
     const config::Node& node = session.config().nodes.at(owner);
+    if (options.uses_tls && !node.nbds_address) return fail("{} has no nbds_address", owner);
     for (const config::Volume& volume : shard.volumes) {
       if (status.coverage.missing_volumes.contains(volume.name)) {
         fmt::print(stderr, "tidemark: {} has no export until `tidemark reload` adds it\n",
@@ -185,9 +198,11 @@ Status print_exports(const Invocation& invocation, const Options& options) {
       std::string full_name =
           status::export_name(exported, life == coverage.lives.end() ? "" : life->second);
       if (options.is_exclusive) full_name += nbd::kExclusiveSuffix;
-      if (!speaks_json()) fmt::print("{} {}\n", exported, uri_of(node, full_name));
+      const std::string uri =
+          options.uses_tls ? uri_of(session.config(), node, full_name) : uri_of(node, full_name);
+      if (!speaks_json()) fmt::print("{} {}\n", exported, uri);
       all.push_back({{"export", full_name},
-                     {"uri", uri_of(node, full_name)},
+                     {"uri", uri},
                      {"volume", volume.name},
                      {"database", volume.database},
                      {"size_bytes", volume.size},
@@ -215,6 +230,7 @@ void add_exports_command(CLI::App& app) {
   command.add_option("--node", options->node, "Only those of this node");
   command.add_flag("--exclusive", options->is_exclusive,
                    "URIs for engines: a connection takes its volume from all others");
+  command.add_flag("--tls", options->uses_tls, "URIs at each node's nbds_address");
 }
 
 }  // namespace tidemark::cli

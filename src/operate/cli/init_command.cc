@@ -109,9 +109,10 @@ void add_init_command(CLI::App& app) {
   command.add_option("--data-dir", plan.data_dir, "Where each host keeps journals and volumes")
       ->capture_default_str();
   command.add_option("--port", plan.port, "The nodes' port. etcd takes the next two")
-      ->check(CLI::Range(1, 65532))
+      ->check(CLI::Range(1, 65531))
       ->capture_default_str();
   command.add_flag("--http", plan.serves_http, "Serve metrics and a status page on PORT+3, to all");
+  command.add_flag("--nbds", plan.serves_nbds, "Serve NBD over TLS on PORT+4, for backups");
   command.add_option("--journal-size", plan.journal_size, "For each shard");
   command.add_option("--save-size", plan.save_size, "For each shard");
   command.add_option("--bandwidth-cap", plan.bandwidth_cap, "For the group, such as 300MB/s");

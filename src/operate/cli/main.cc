@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "cli/command.h"
+#include "cli/errand.h"
 #include "cli/output.h"
 #include "cli/streams.h"
 
@@ -21,6 +22,7 @@ int refuse_usage(std::span<char*> words, const std::string& why) {
 
 int run(CLI::App& app, int argc, char** argv) {
   const std::span words(argv, argc);
+  note_command_line(words);
   try {
     app.parse(argc, argv);
     return 0;
@@ -58,6 +60,7 @@ int main(int argc, char** argv) try {
   add_certs_command(app);
   add_node_command(app);
   add_status_command(app);
+  add_log_command(app);
   add_exports_command(app);
   add_map_commands(app);
   add_move_command(app);

@@ -4,6 +4,9 @@
 #include <filesystem>
 #include <fstream>
 
+#include "access/etcd_desk.h"
+#include "access/keeper.h"
+#include "access/tls_port.h"
 #include "bandwidth/cap_keeper.h"
 #include "cli/client_log.h"
 #include "cli/command.h"
@@ -105,6 +108,9 @@ Status run_node(const NodeOptions& options) {
   TRY(session.key_ring().keep_in(disk, self.data_dir, *bundled));
   TRY(env::sync_if_copied(disk, self.data_dir));
 
+  access::Keeper keeper(world, session.config(), self, runtime.gate());
+  access::EtcdDesk etcd_desk(world.network, session.etcd_of(self.site));
+
   Status outcome;
   auto end_on_failure = [&](const Status& step) {
     if (!step) runtime.stop();
@@ -167,6 +173,9 @@ Status run_node(const NodeOptions& options) {
            was_cut_short ? ", after a crash, a kill or a power cut" : "");
   const auto server = nbd::Server::listen(runtime.loop(), desk, endpoints, log);
   TRY(server);
+  const auto tls_port = access::TlsPort::open(
+      {world.clock, runtime.loop(), runtime.gate(), **server, desk, log}, session.config(), self);
+  TRY(tls_port);
   setup::own_journals(disk, self.data_dir);
   TRY(host->start());
   TRY(outcome);

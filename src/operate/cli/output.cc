@@ -64,6 +64,10 @@ bool print_document(const Json& document) {
 
 void set_outcome(Outcome outcome) { output().outcome = outcome; }
 
+std::string_view name_of_outcome(const Status& status) {
+  return name_and_exit_code(output().outcome.value_or(outcome_of(status))).first;
+}
+
 int finish(const Status& status) {
   std::fflush(stdout);
   if (!status) fmt::print(stderr, "tidemark: {}\n", status.error().message);

@@ -36,6 +36,7 @@ Json& report();
 bool print_document(const Json& document);
 
 void set_outcome(Outcome outcome);  // In place of what the command's Status implies.
+std::string_view name_of_outcome(const Status& status);
 // Prints the error and the report, and gives the exit code. That is 0 only if all of the
 // standard output was written.
 int finish(const Status& status);

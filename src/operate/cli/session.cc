@@ -1,17 +1,18 @@
 #include "cli/session.h"
 
 #include <openssl/ssl.h>
-#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "access/relayed_etcd.h"
+#include "cli/errand.h"
 #include "config/change.h"
 #include "config/quantity.h"
 #include "etcd/aside.h"
 #include "os/log_sink.h"
 #include "os/tls_context.h"
-#include "pki/subject.h"
+#include "pki/named_key.h"
 
 namespace tidemark::cli {
 namespace {
@@ -35,12 +36,7 @@ std::uint64_t last_removal(const group::Edition& edition, const std::string& vol
 }  // namespace
 
 std::string Invocation::person() const {
-  const char* before_sudo = secure_getenv("SUDO_USER");
-  const char* login = before_sudo != nullptr ? before_sudo : secure_getenv("LOGNAME");
-  utsname machine{};
-  uname(&machine);
-  const std::string user = login != nullptr ? login : fmt::format("uid {}", getuid());
-  return fmt::format("{} ({:?} on {:?})", identity, user, std::string_view(machine.nodename));
+  return fmt::format("{} ({})", identity, login_and_machine());
 }
 
 Result<config::Document> load_site_file(const Invocation& invocation) {
@@ -73,8 +69,7 @@ Result<std::unique_ptr<Session>> Session::open(const Invocation& invocation) {
 
 Result<std::unique_ptr<Session>> Session::open(const Invocation& invocation,
                                                const config::Document& file) {
-  // etcd takes any of the group's certificates, and a promotion writes there before it gives
-  // orders.
+  // etcd takes a node's certificate too, and a promotion writes there before it gives orders.
   const auto tls = os::TlsIdentity::load(file.config.tls_dir, invocation.identity);
   if (!tls) {
     return fail("{}. Orders need the operator's folder: --config DIR/operator/cluster.toml",
@@ -86,14 +81,14 @@ Result<std::unique_ptr<Session>> Session::open(const Invocation& invocation,
     return fail("{}.crt is for group '{}', not '{}'", invocation.identity, subject->group,
                 file.config.group);
   }
-  if (subject->role != pki::Role::kOperator) {
+  if (subject->role == pki::Role::kNode || subject->role == pki::Role::kEtcd) {
     return fail("{}.crt has the role {}: commands need an operator's certificate",
                 invocation.identity, pki::role_name(subject->role));
   }
   if (const auto left = tls->time_left(); left < status::kExpiryNotice) {
     fmt::print(stderr, "tidemark: {}.crt {}: {}\n", invocation.identity,
                left > 0s ? "expires in " + config::format_duration(left) : "has expired",
-               status::kRenewalAdvice);
+               pki::is_named(*subject) ? kIssueAdvice : status::kRenewalAdvice);
   }
   return open(file.config, invocation.site, invocation.identity);
 }
@@ -104,7 +99,14 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
   auto runtime = os::Runtime::create(session->config_, identity, &session->key_ring_);
   TRY(runtime);
   session->runtime_ = std::move(*runtime);
+  carry_errand(session->runtime_->gate());
+  const auto key = pki::subject_in(session->config_.tls_dir, identity);
   for (const auto& [name, unused] : session->config_.sites) {
+    if (key && pki::is_named(*key)) {
+      session->etcds_[name] = access::relay_etcd(
+          session->runtime_->loop(), session->runtime_->network(), session->config_, name);
+      continue;
+    }
     auto etcd = etcd::connect_aside(session->runtime_->loop(), session->config_, name, identity,
                                     {.follows_config = true});
     TRY(etcd);

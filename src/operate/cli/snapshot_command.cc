@@ -5,6 +5,7 @@
 #include "config/quantity.h"
 #include "inspect/removed_volumes.h"
 #include "inspect/site_snapshots.h"
+#include "pki/named_key.h"
 #include "undo/protocol.h"
 
 namespace tidemark::cli {
@@ -25,6 +26,7 @@ struct SnapshotOptions {
   bool keeps_changes = false;
   bool may_be_partial = false;
   bool is_expendable = false;
+  pki::Subject key;  // The command's own.
 };
 
 std::string date_of(std::int64_t unix_ms) { return inspect::format_moment(unix_ms * 1ms); }
@@ -71,6 +73,7 @@ Json json_of(const Session& session, const SnapshotStatus& status) {
           {"epoch", about.point().epoch()},
           {"cut", about.point().cut().number()},
           {"created", date_of(about.created_unix_ms())},
+          {"made_by", or_null(about.made_by())},
           {"expires", about.keep_ms() == 0 ? Json() : Json(end_of(status))},
           {"databases", std::vector(about.databases().begin(), about.databases().end())},
           {"used_bytes", status.bytes},
@@ -97,6 +100,7 @@ Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& opti
                                .needs_a_free_name = true,
                                .may_be_partial = options.may_be_partial,
                                .is_expendable = options.is_expendable};
+  if (options.key.role == pki::Role::kBackup) order.backup_key = options.key.name;
   if (options.at) {
     const auto at = inspect::parse_point_name(*options.at, session.env().clock.wall());
     TRY(at);
@@ -180,9 +184,9 @@ Status list_exports(Session& session, SiteSnapshots& site, const SnapshotOptions
       const std::string name =
           *earlier ? undo::changes_export_name(about, (*earlier)->about, volume.name)
                    : undo::snapshot_export_name(about, volume.name);
-      if (!speaks_json()) fmt::print("{} {}\n", volume.name, uri_of(node, name));
+      if (!speaks_json()) fmt::print("{} {}\n", volume.name, uri_of(config, node, name));
       all.push_back({{"export", name},
-                     {"uri", uri_of(node, name)},
+                     {"uri", uri_of(config, node, name)},
                      {"volume", volume.name},
                      {"database", volume.database},
                      {"size_bytes", status->sizes.at(volume.name)},
@@ -195,6 +199,12 @@ Status list_exports(Session& session, SiteSnapshots& site, const SnapshotOptions
 }
 
 Status remove(Session& session, SiteSnapshots& site, const SnapshotOptions& options) {
+  if (options.key.role == pki::Role::kBackup) {  // The nodes would only pass it over.
+    const auto found = session.await<SnapshotList>([&](auto done) { site.list(done); }).find(options.name);
+    if (found && found->about.made_by() != options.key.name) {
+      return fail("a backup key ends only its own snapshots, and another has made {}", options.name);
+    }
+  }
   const auto before = session.await<Result<SnapshotList>>(
       [&](auto done) { site.remove(options.name, options.keeps_changes, done); });
   TRY(before);
@@ -220,6 +230,8 @@ void add_snapshot_commands(CLI::App& app) {
     auto run = [=](const Invocation& invocation) -> Status {
       const auto session = Session::open(invocation);
       TRY(session);
+      options->key =
+          pki::subject_in((*session)->config().tls_dir, invocation.identity).value_or(pki::Subject());
       SiteSnapshots site((*session)->env(), (*session)->config(), invocation.site);
       return act(**session, site, *options);
     };

@@ -1,12 +1,15 @@
+#include <absl/strings/str_replace.h>
 #include <unistd.h>
 
 #include "cli/command.h"
+#include "cli/errand.h"
 #include "cli/lasting_observer.h"
 #include "cli/reader.h"
 #include "cli/status_view.h"
 #include "cli/streams.h"
 #include "config/quantity.h"
 #include "os/tls_context.h"
+#include "pki/named_key.h"
 #include "status/block_health.h"
 
 namespace tidemark::cli {
@@ -46,7 +49,12 @@ status::Outlook outlook_as(const std::string& identity, const Session& session,
   if (outlook.seen.here.answers->nodes.contains(identity)) return outlook;
   // The session has loaded it.
   const auto left = os::TlsIdentity::load(session.config().tls_dir, identity).value().time_left();
-  const status::Fitness own = status::fitness_of_certificate(identity, left);
+  status::Fitness own = status::fitness_of_certificate(identity, left);
+  if (pki::subject_in(session.config().tls_dir, identity).transform(pki::is_named).value_or(false)) {
+    for (status::Problem& problem : own.problems) {
+      absl::StrReplaceAll({{status::kRenewalAdvice, kIssueAdvice}}, &problem.text);
+    }
+  }
   status::Fitness& site = outlook.here.fitness;
   site.certificate_time_left = std::min(site.certificate_time_left.value_or(left), left);
   status::Problems& problems = outlook.here.problems;

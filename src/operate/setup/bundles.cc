@@ -14,6 +14,7 @@
 #include "os/disk.h"
 #include "pki/authority.h"
 #include "pki/issue.h"
+#include "pki/named_key.h"
 #include "setup/etcd_settings.h"
 
 namespace tidemark::setup {
@@ -23,6 +24,7 @@ namespace fs = std::filesystem;
 
 constexpr const char* kConfig = "cluster.toml";
 constexpr const char* kOperators = "_operators";  // An issuer. No site can have this name.
+constexpr const char* kNamedKeys = "_named";      // Another, which no etcd admits.
 
 struct Holder {
   pki::Subject subject;
@@ -31,13 +33,23 @@ struct Holder {
   std::string etcd_settings;  // Only for a member of etcd.
 };
 
+std::int64_t birth_of(const std::string& name, const config::Config& config) {
+  return pki::subject_in(config.tls_dir, name).value_or(pki::Subject()).born_unix_ms;
+}
+
 Result<std::vector<Holder>> holders_of(const config::Config& config, const fs::path& dir) {
-  std::vector<Holder> holders{
-      {{config.group, "operator", pki::Role::kOperator}, kOperators, dir / "operator"}};
+  const std::int64_t born = birth_of("operator", config);
+  std::vector<Holder> holders{{{config.group, "operator", pki::Role::kOperator, {}, born},
+                               born == 0 ? kOperators : kNamedKeys,
+                               dir / "operator"}};
   for (const auto& [name, node] : config.nodes) {
     const std::string& host = node.address.host;
-    holders.push_back(
-        {{config.group, name, pki::Role::kNode, {host}}, node.site, dir / "hosts" / host});
+    std::vector hosts{host};
+    const std::string other = config::as_reached(node.nbds_address.value_or(node.address), node).host;
+    if (other != host) hosts.push_back(other);
+    holders.push_back({{config.group, name, pki::Role::kNode, hosts, birth_of(name, config)},
+                       node.site,
+                       dir / "hosts" / host});
   }
   std::set<std::string> etcd_hosts;
   for (const auto& [site_name, site] : config.sites) {
@@ -72,10 +84,12 @@ Status copy_into(const fs::path& folder, const fs::path& original) {
   return replace_file(folder / original.filename(), *content);
 }
 
-// The issuers whose holders may use the site's etcd: the site's own, and the operators'.
+// The issuers whose holders may use the site's etcd: the site's own, and that of the operator's key
+// from `init`, until that is replaced.
 Result<Bytes> issuers_for(const std::string& site, const config::Config& config) {
   Bytes certificates;
   for (const std::string& issuer : {site, std::string(kOperators)}) {
+    if (issuer == kOperators && birth_of("operator", config) != 0) continue;
     const auto path = pki::make_issuer(config.tls_dir, config.group, issuer);
     TRY(path);
     const auto certificate = read_file(*path);
@@ -83,6 +97,20 @@ Result<Bytes> issuers_for(const std::string& site, const config::Config& config)
     certificates += *certificate;
   }
   return certificates;
+}
+
+// qemu checks its own certificate against ca-cert.pem, so that has the issuer too.
+Status write_nbd_certificates(const fs::path& tls, const std::string& name) {
+  const auto authority = read_file(tls / "ca.crt");
+  TRY(authority);
+  const auto chain = read_file(tls / (name + ".crt"));
+  TRY(chain);
+  const auto key = read_file(tls / (name + ".key"));
+  TRY(key);
+  const fs::path folder = tls / kNbdCertificates;
+  TRY(replace_file(folder / "ca-cert.pem", *authority + chain->substr(chain->rfind("-----BEGIN"))));
+  TRY(replace_file(folder / "client-cert.pem", *chain));
+  return replace_file(folder / "client-key.pem", *key);
 }
 
 // An unedited copy that differs is older than the folder's config, and the hosts' bundles have it
@@ -107,6 +135,9 @@ Status add_to_bundle(const Holder& holder, const config::Config& config, const f
   }
   if (holder.subject.role == pki::Role::kNode) {
     TRY(copy_into(holder.bundle / "tls", dir / "tls" / pki::kMarksSecret));
+  }
+  if (holder.subject.role == pki::Role::kOperator) {
+    for (const fs::path& folder : {dir, holder.bundle}) TRY(write_nbd_certificates(folder / "tls", name));
   }
   if (holder.etcd_settings.empty())
     return with_config ? copy_into(holder.bundle, dir / kConfig) : Status{};
@@ -151,6 +182,44 @@ Result<config::Config> fill_new_folder(const fs::path& dir, const std::string& c
   return renew_bundles(dir, pki::kCertificateLife);
 }
 
+Result<config::Config> load_group_folder(const std::string& dir) {
+  const fs::path folder = fs::absolute(dir);
+  auto config = config::load_config(folder / kConfig);
+  TRY(config);
+  std::error_code ignored;
+  if (!fs::exists(folder / "tls" / "ca.key", ignored) ||
+      !fs::equivalent(config->tls_dir, folder / "tls", ignored)) {
+    return fail(
+        "{} lacks tls/ca.key, or sets another tls_dir: name the folder that `tidemark init` made",
+        dir);
+  }
+  return config;
+}
+
+// The old certificate goes last. So a renewal after a crash never gives the old key the new birth.
+Status certify_new_key(const config::Config& config, const Holder& holder, std::chrono::days life) {
+  const std::string& name = holder.subject.name;
+  TRY(pki::make_issuer(config.tls_dir, config.group, holder.issuer));
+  TRY(os::Disk().remove(fmt::format("{}/{}.key", config.tls_dir, name)));
+  TRY(pki::issue(config.tls_dir, holder.subject, life, holder.issuer));
+  TRY(pki::inspect(config.tls_dir, name));
+  return {};
+}
+
+Status make_named_bundle(const Holder& holder, const fs::path& dir) {
+  const std::string& name = holder.subject.name;
+  TRY(copy_into(holder.bundle / "tls", dir / "tls" / "ca.crt"));
+  for (const std::string& file : {name + ".key", name + ".crt"}) {
+    TRY(copy_into(holder.bundle / "tls", dir / "tls" / file));
+    TRY(os::Disk().remove(dir / "tls" / file));
+  }
+  TRY(write_nbd_certificates(holder.bundle / "tls", name));
+  const auto text = read_file(dir / kConfig);
+  TRY(text);
+  const std::regex own_folder(R"((^|\n)tls_dir *=.*\n)");
+  return replace_file(holder.bundle / kConfig, std::regex_replace(*text, own_folder, "$1"));
+}
+
 }  // namespace
 
 Result<config::Config> make_group_folder(const std::string& dir, const std::string& config_text) {
@@ -172,15 +241,8 @@ Result<config::Config> make_group_folder(const std::string& dir, const std::stri
 
 Result<config::Config> renew_bundles(const std::string& dir, std::chrono::days life) {
   const fs::path folder = fs::absolute(dir);
-  auto config = config::load_config(folder / kConfig);
+  auto config = load_group_folder(dir);
   TRY(config);
-  std::error_code ignored;
-  if (!fs::exists(folder / "tls" / "ca.key", ignored) ||
-      !fs::equivalent(config->tls_dir, folder / "tls", ignored)) {
-    return fail(
-        "{} lacks tls/ca.key, or sets another tls_dir: name the folder that `tidemark init` made",
-        dir);
-  }
   TRY(pki::make_authority(config->tls_dir, config->group));  // An older one lacks the secret.
   const auto holders = holders_of(*config, folder);
   TRY(holders);
@@ -201,6 +263,35 @@ Result<config::Config> renew_bundles(const std::string& dir, std::chrono::days l
   TRY(drop_former_etcd_settings(*holders));
   TRY(write_scrape_targets(*config, folder));
   return config;
+}
+
+Result<std::string> issue_key(const std::string& dir, const std::string& name, pki::Role role,
+                              std::chrono::days life) {
+  const auto config = load_group_folder(dir);
+  TRY(config);
+  if (!std::regex_match(name, std::regex("[A-Za-z0-9][-A-Za-z0-9_.@]{0,63}")) || name == "ca") {
+    return fail("{:?} cannot name a key: use up to 64 letters, digits and -_.@, and not ca", name);
+  }
+  const auto holders = holders_of(*config, dir);
+  TRY(holders);
+  const auto known =
+      std::ranges::find(*holders, name, [](const Holder& one) { return one.subject.name; });
+  const bool is_known = known != holders->end();
+  if (is_known && known->subject.role != role) {
+    return fail("the key of {} has the role {}: take another name", name,
+                pki::role_name(known->subject.role));
+  }
+  if (!is_known && role == pki::Role::kNode) return fail("{}/{} has no node {}", dir, kConfig, name);
+  Holder holder = is_known ? *known : Holder{{config->group, name, role}, "", fs::path(dir) / "keys" / name};
+  if (role != pki::Role::kNode) holder.issuer = kNamedKeys;
+  holder.subject.born_unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  TRY(certify_new_key(*config, holder, life));
+  if (!is_known) TRY(make_named_bundle(holder, dir));
+  for (const Holder& one : *holders) {
+    const bool admits_fewer = name == "operator" && one.subject.role == pki::Role::kEtcd;
+    if (one.subject.name == name || admits_fewer) TRY(add_to_bundle(one, *config, dir, false));
+  }
+  return holder.bundle.string();
 }
 
 }  // namespace tidemark::setup

@@ -119,7 +119,7 @@ void check_layout(const config::Config& config, Report& report) {
   }
   if (!open.empty()) {
     report.add(kWarning, kTopic,
-               "whoever reaches nbd_address on {} can write: firewall or remove it",
+               "whoever reaches nbd_address on {} can write: firewall it, or use nbds_address",
                name_a_few(open));
   }
   if (!skewed.empty()) {

@@ -3,6 +3,7 @@
 #include "etcd/aside.h"
 #include "os/await.h"
 #include "os/runtime.h"
+#include "pki/named_key.h"
 #include "setup/checks.h"
 #include "status/survey.h"
 #include "wire/record.h"
@@ -35,13 +36,15 @@ Status check_network(config::Config& config, const std::string& identity, Report
   TRY(created);
   os::Runtime& runtime = **created;
   spdlog::logger silent(identity);
+  const bool is_named =
+      pki::subject_in(config.tls_dir, identity).transform(pki::is_named).value_or(false);
   std::set<std::string> clusters;
   std::vector<Visit> visits;
 
   for (const auto& [name, site] : config.sites) {
     const bool is_remote = is_node && config.nodes.at(identity).site != name;
-    // The other site's etcd does not admit a node.
-    if (!is_remote) check_etcd(config, site, identity, clusters, report);
+    // The other site's etcd does not admit a node, and none a named key.
+    if (!is_remote && !is_named) check_etcd(config, site, identity, clusters, report);
     const auto etcd = etcd::connect_aside(runtime.loop(), config, name, identity);
     TRY(etcd);
     const env::Env env{runtime.clock(),   runtime.loop(), runtime.disk(),

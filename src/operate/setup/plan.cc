@@ -174,6 +174,7 @@ void add_nodes(const Plan& plan, const SitePlan& site, toml::table& nodes) {
                      {"data_dir", plan.data_dir + "/" + name}};
     insert_if_given(node, "rack", rack_of(plan, site.hosts[index]));
     if (plan.serves_http) node.insert("http_address", address_of(site.hosts[index], plan.port + 3));
+    if (plan.serves_nbds) node.insert("nbds_address", address_of(site.hosts[index], plan.port + 4));
     nodes.insert(name, std::move(node));
   }
 }

@@ -45,6 +45,7 @@ struct Plan {
   // Gives every node an http_address and writes Prometheus' targets, which were otherwise typed: 80
   // in journal/decisions/setup.md. config::Node says why it is off, and when to turn it on.
   bool serves_http = false;
+  bool serves_nbds = false;  // The same for nbds_address, on the port after that.
   // Empty for the config's default.
   std::string journal_size;
   std::string save_size;

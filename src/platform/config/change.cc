@@ -177,7 +177,7 @@ bool has_same_own_part(const Config& a, const Config& b, const std::string& node
   auto own_part = [&](const Config& config) {
     const Node& self = config.nodes.at(node);
     return std::tuple(config.replicate, self.address, self.data_dir, self.nbd_socket,
-                      self.nbd_address, self.http_address);
+                      self.nbd_address, self.nbds_address, self.http_address);
   };
   return own_part(a) == own_part(b);
 }

@@ -72,11 +72,12 @@ void read_node(const Field& entry, Claims& claims, Config& config) {
     entry.refuse("{}.crt in tls_dir has another use: rename the node", node.name);
   }
   entry.allow_only({"site", "rack", "address", "data_dir", "nbd_socket", "nbd_address",
-                    "http_address", "clock_offset", "clock_drift_ppm"});
+                    "nbds_address", "http_address", "clock_offset", "clock_drift_ppm"});
   node.site = entry["site"].one_of(names_in(config.sites), "a site");
   if (const Field rack = entry["rack"]) node.rack = rack.name();
   node.address = read_reachable_address(entry["address"], claims);
   node.nbd_address = read_listener(entry["nbd_address"], node, claims);
+  node.nbds_address = read_listener(entry["nbds_address"], node, claims);
   node.http_address = read_listener(entry["http_address"], node, claims);
   read_paths(entry, claims, node);
   read_clock(entry, node);

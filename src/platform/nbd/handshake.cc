@@ -29,8 +29,8 @@ std::string context_of(const Bitmap& bitmap) {
 
 }  // namespace
 
-Handshake::Handshake(Catalog& catalog, Outbox& outbox, bool shares_writes)
-    : catalog_(catalog), outbox_(outbox), shares_writes_(shares_writes) {
+Handshake::Handshake(Catalog& catalog, Outbox& outbox, bool shares_writes, bool is_under_tls)
+    : catalog_(catalog), outbox_(outbox), shares_writes_(shares_writes), is_under_tls_(is_under_tls) {
   outbox_.append(
       Packed(kGreetingMagic, kOptionMagic, std::uint16_t{kFixedNewstyle | kNoZeroes}).view());
 }
@@ -63,6 +63,10 @@ Result<std::size_t> Handshake::step(ByteView input) {
 Status Handshake::answer(ByteView data) {
   if (!data.empty() && (option_ == Option::kList || option_ == Option::kStructuredReply)) {
     reply(OptionReply::kInvalid, "this option takes no data");
+    return {};
+  }
+  if (option_ == Option::kStartTls && is_under_tls_) {
+    reply(OptionReply::kInvalid, "TLS has begun already");
     return {};
   }
   switch (option_) {

@@ -32,7 +32,7 @@ struct Terms {
 class Handshake {
  public:
   // `shares_writes`: several connections may write to one export.
-  Handshake(Catalog& catalog, Outbox& outbox, bool shares_writes);
+  Handshake(Catalog& catalog, Outbox& outbox, bool shares_writes, bool is_under_tls);
 
   // Answers the message at the front of `input` and returns its size, or 0 if it is not all there.
   // An error ends the connection.
@@ -61,6 +61,7 @@ class Handshake {
   Catalog& catalog_;
   Outbox& outbox_;
   bool shares_writes_;
+  bool is_under_tls_;
   std::optional<std::uint32_t> client_flags_;
   Option option_{};  // The one being answered.
   Contexts selected_;

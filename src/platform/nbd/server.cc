@@ -59,7 +59,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
  public:
   // `on_closed` is given the reason, or nothing if the client left or the node asked for it.
   Connection(env::Poller& loop, Rota& rota, env::Crew& senders, Socket socket, bool is_tcp,
-             Catalog& catalog, std::shared_ptr<Commons> commons, Callback<const Status&> on_closed)
+             Catalog& catalog, std::shared_ptr<Tunnel> tunnel, std::shared_ptr<Commons> commons, Callback<const Status&> on_closed)
       : loop_(loop),
         rota_(rota),
         senders_(senders),
@@ -67,7 +67,8 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
         watch_(loop.watch(socket_.native_handle())),
         is_tcp_(is_tcp),
         program_(is_tcp ? std::nullopt : std::optional(program_at(socket_))),
-        session_(std::make_shared<Session>(*this, catalog, std::move(commons))),
+        tunnel_(std::move(tunnel)),
+        session_(std::make_shared<Session>(*this, tunnel_ ? *tunnel_ : catalog, std::move(commons))),
         on_closed_(std::move(on_closed)) {
     error_code ignored;
     if (is_tcp) {
@@ -94,7 +95,8 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   }
 
   Peer peer() override {
-    pollfd state{.fd = socket_.native_handle(), .events = POLLRDHUP};
+    pollfd state{.fd = tunnel_ ? tunnel_->outer_socket() : socket_.native_handle(),
+                 .events = POLLRDHUP};
     while (::poll(&state, 1, 0) < 0 && errno == EINTR) {
     }
     if (state.revents == 0) return Peer::kSending;
@@ -112,9 +114,15 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
 
   std::size_t unconfirmed_bytes() override {
     int count = 0;
-    return ::ioctl(socket_.native_handle(), SIOCOUTQ, &count) == 0 ? count : SIZE_MAX;
+    int further_on = 0;
+    if (::ioctl(socket_.native_handle(), SIOCOUTQ, &count) != 0 ||
+        (tunnel_ && ::ioctl(tunnel_->outer_socket(), SIOCOUTQ, &further_on) != 0)) {
+      return SIZE_MAX;
+    }
+    return count + further_on;
   }
 
+  bool is_under_tls() const override { return tunnel_ != nullptr; }
   std::optional<std::string> program() override { return program_; }
   const Session& session() const { return *session_; }
 
@@ -240,6 +248,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   std::unique_ptr<env::Timer> alarm_ = loop_.timer([this] { wake(); });
   bool is_tcp_;
   std::optional<std::string> program_;
+  std::shared_ptr<Tunnel> tunnel_;
   std::shared_ptr<Session> session_;
   Callback<const Status&> on_closed_;
   std::shared_ptr<Parcel> parcel_;  // The front of the output, while a sender has it.
@@ -315,6 +324,15 @@ class SocketServer final : public Server {
         address.address().is_loopback() ? ", which is loopback: no other host reaches it" : "");
   }
 
+  void adopt(int socket, std::shared_ptr<Tunnel> tunnel) override {
+    Socket adopted(context_);
+    error_code error;
+    std::ignore = adopted.assign(asio::local::stream_protocol(), socket, error);
+    if (!error) return serve(std::move(adopted), true, std::move(tunnel));
+    ::close(socket);
+    warn("cannot take a connection over: " + error.message());
+  }
+
   void disconnect(const std::string& export_name) override {
     for (const auto& connection : snapshot()) {
       const Session& session = connection->session();
@@ -370,7 +388,7 @@ class SocketServer final : public Server {
     });
   }
 
-  void serve(Socket socket, bool is_tcp) {
+  void serve(Socket socket, bool is_tcp, std::shared_ptr<Tunnel> tunnel = nullptr) {
     if (connections_.size() >= limits_.connections) {
       return warn(fmt::format("refused a connection: {} are open", connections_.size()));
     }
@@ -379,7 +397,7 @@ class SocketServer final : public Server {
     }
     const auto place = connections_.emplace(connections_.end());
     *place = std::make_shared<Connection>(
-        loop_, rota_, senders_, std::move(socket), is_tcp, catalog_, commons_,
+        loop_, rota_, senders_, std::move(socket), is_tcp, catalog_, std::move(tunnel), commons_,
         [this, place](const Status& why) {
           if (!why) {
             warn(fmt::format("closed a connection to {:?}: {:?}", (*place)->session().export_name(),

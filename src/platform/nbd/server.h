@@ -39,6 +39,14 @@ struct Limits {
   Nanos patience = 30s;
 };
 
+// A TCP client whose bytes another thread carries, to take them out of TLS and put them in.
+class Tunnel : public Catalog {
+ public:
+  // The client's own socket, only to look at. What is sent to it stays in the tunnel's socket until
+  // it is in this one.
+  virtual int outer_socket() const = 0;
+};
+
 class Server {
  public:
   // Replaces a socket that nobody listens on, and nothing else.
@@ -46,6 +54,9 @@ class Server {
                                                 const Endpoints& endpoints, spdlog::logger& log,
                                                 Limits limits = {});
   virtual ~Server() = default;
+
+  // Takes over that Unix socket. Its client sees the tunnel's exports.
+  virtual void adopt(int socket, std::shared_ptr<Tunnel> tunnel) = 0;
 
   // After these return, nothing more is passed on from the connections that were open. Replies
   // that are ready get one attempt to leave. Both may be called from inside an Export's method.

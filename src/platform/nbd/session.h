@@ -44,6 +44,7 @@ class Link {
   virtual std::size_t unconfirmed_bytes() = 0;
   // The name of what holds the other end of a Unix socket, or "" if that is hidden. None for TCP.
   virtual std::optional<std::string> program() = 0;
+  virtual bool is_under_tls() const { return false; }
 };
 
 // What the sessions of one server share.

@@ -112,8 +112,25 @@ Status Connection::check_peer() {
   if (dialled_ && name != *dialled_) {
     return fail("the certificate is that of '{}', not '{}'", name, *dialled_);
   }
-  peer_ = {name, role == pki::Role::kOperator};
+  using enum env::Peer::Guest;
+  const auto guest = role == pki::Role::kViewer ? kViewer : role == pki::Role::kBackup ? kBackup : kNo;
+  if (guest != kNo && transport_.config->nodes.contains(name)) {
+    return fail("the {} key of '{}' has a node's name: issue another", pki::role_name(role), name);
+  }
+  peer_ = {name, role == pki::Role::kOperator, guest};
+  if (transport_.gate == nullptr) return {};
+  auto pass = transport_.gate->let_in(*subject, socket_->descriptor());
+  if (!pass && pass.error().code == EACCES && !dialled_) {
+    transport_.gate->note(
+        {*subject, host_at_other_end(socket_->descriptor()), {}, pass.error().message});
+  }
+  TRY(pass);
+  pass_ = std::move(*pass);
   return {};
+}
+
+void Connection::note_visit(const Bytes& errand) {
+  if (pass_) transport_.gate->note({pass_->key, host_at_other_end(socket_->descriptor()), errand});
 }
 
 void Connection::set_bulk(Congestion congestion) {

@@ -14,6 +14,7 @@
 #include "os/beat.h"
 #include "os/black_holes.h"
 #include "os/frame.h"
+#include "os/gate.h"
 #include "os/introducer.h"
 #include "os/lane_stream.h"
 #include "os/reactor.h"
@@ -33,6 +34,7 @@ struct Transport {
   Nanos greeting_limit;  // From the start of a connection to the peer's first frame.
   Introducer* introducer = nullptr;
   const config::Config* config = nullptr;
+  Gate* gate = nullptr;
   Beats beats;
   BlackHoles black_holes;
   LaneThreads lane_threads;
@@ -70,6 +72,7 @@ class Connection {
   bool loses_large_packets() const { return path_.is_convinced(flow()); }
   std::size_t limit_later_packets();  // Gives the limit.
   const env::Peer& peer() const { return peer_; }
+  void note_visit(const Bytes& errand);  // Tells the gate.
 
   // Call it first thing in on_frame(). The connection is always idle from then on.
   void open_lane(env::LaneEvents events);
@@ -137,6 +140,7 @@ class Connection {
   std::shared_ptr<Socket> socket_;
   std::shared_ptr<TlsStream> tls_;
   std::shared_ptr<FrameParser> parser_ = std::make_shared<FrameParser>();
+  std::shared_ptr<Gate::Pass> pass_;
   std::optional<Loan> loan_;
   std::unique_ptr<LaneStream> lane_;  // If there is one, only it reads and writes.
   std::unique_ptr<env::Timer> greeting_timer_;

@@ -1,8 +1,65 @@
-// Which of the group's keys may call which service. Loop thread only.
+// Which keys a process lets in, and who has called. Loop thread only.
+//
+// TLS has shown that a key is the group's. The gate knows whether it has been revoked since.
 #pragma once
+
+#include <list>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "base/callback.h"
+#include "config/config.h"
+#include "env/network.h"
+#include "pki/subject.h"
 
 namespace tidemark::os {
 
-class Gate {};
+// A guest reaches only the services that tell it from a node.
+bool may_call(const env::Peer& peer, std::string_view service);
+std::string host_at_other_end(int socket);  // Empty if it has gone.
+
+class Gate {
+ public:
+  struct Visit {
+    pki::Subject key;
+    std::string host;
+    Bytes errand;         // As the caller gave it. Empty if it only reads.
+    std::string refusal;  // Empty if it was let in.
+    bool is_for_nbd = false;
+  };
+  // While it lasts, a revocation of its key shuts the socket down.
+  struct Pass {
+    pki::Subject key;
+    int socket = -1;
+  };
+
+  // Covers each key of that name that was made by then.
+  void revoke(const std::string& name, std::int64_t unix_ms);
+  // Keeps named keys out, while this process may have missed a revocation.
+  void set_unsure(bool is_unsure) { is_unsure_ = is_unsure; }
+
+  Status check(const pki::Subject& key) const;
+  // Code EACCES if it is revoked. Drop the pass before the socket is closed.
+  Result<std::shared_ptr<Pass>> let_in(const pki::Subject& key, int socket);
+
+  // At a node: of every call but those by nodes in good standing.
+  void on_visit(Callback<const Visit&> note) { on_visit_ = std::move(note); }
+  void note(const Visit& visit);
+
+  // In a command: what each of its calls says that it is for, and which nodes have heard that.
+  void set_errand(Bytes errand, Callback<const config::Node&> on_heard);
+  const Bytes& errand() const { return errand_; }
+  void note_heard_by(const config::Node& node);
+
+ private:
+  std::map<std::string, std::int64_t> revoked_;
+  bool is_unsure_ = false;
+  std::list<std::weak_ptr<Pass>> passes_;
+  std::size_t tidy_at_ = 0;
+  Callback<const Visit&> on_visit_;
+  Bytes errand_;
+  Callback<const config::Node&> on_heard_;
+};
 
 }  // namespace tidemark::os

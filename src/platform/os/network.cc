@@ -42,7 +42,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
  public:
   TlsNetwork(const config::Config& config, const std::string& name, TlsIdentity identity,
              const env::Clock& clock, Reactor& reactor, NetworkLimits limits,
-             Introducer* introducer, const std::string* excuse)
+             Introducer* introducer, const std::string* excuse, Gate* gate)
       : config_(config),
         excuse_(excuse),
         limits_(limits),
@@ -55,7 +55,8 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
                     config.nodes.contains(name) ? 1 : kHandshakeThreadsOfACommand},
                    limits.greeting,
                    introducer,
-                   &config},
+                   &config,
+                   gate},
         lobby_(reactor, clock, limits) {}
 
   Status open_port(const config::Address& address) {
@@ -79,6 +80,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
     hello.set_bulk(options.bulk);
     hello.set_silence_limit_ns(options.silence_limit.count());
     hello.set_read_delay_ns(options.read_delay.count());
+    if (transport_.gate != nullptr) hello.set_errand(transport_.gate->errand());
     auto channel = std::make_unique<StripedChannel>(transport_, limits_.stripes, std::move(hello),
                                                     env::Peer{node});
     channel->set_events(std::move(events));
@@ -128,6 +130,8 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
     const Status met = take_introduction(transport_, from.peer(), frame);
     if (!met) return from.refuse(met.error().message);
     if (hello.joins()) return join(std::move(connection), hello);
+    from.note_visit(hello.errand());
+    if (!may_call(from.peer(), hello.service())) return from.refuse("this needs an operator's key");
     open_channel(std::move(connection), hello);
   }
 
@@ -188,11 +192,11 @@ Result<std::unique_ptr<env::Network>> make_network(const config::Config& config,
                                                    const std::string& identity,
                                                    const env::Clock& clock, Reactor& reactor,
                                                    NetworkLimits limits, Introducer* introducer,
-                                                   const std::string* excuse) {
+                                                   const std::string* excuse, Gate* gate) {
   auto tls = TlsIdentity::load(config.tls_dir, identity);
   TRY(tls);
   auto network = std::make_unique<TlsNetwork>(config, identity, std::move(*tls), clock, reactor,
-                                              limits, introducer, excuse);
+                                              limits, introducer, excuse, gate);
   if (const auto node = config.nodes.find(identity); node != config.nodes.end()) {
     TRY(network->open_port(node->second.address));
   }

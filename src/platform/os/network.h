@@ -23,6 +23,7 @@ Result<std::unique_ptr<env::Network>> make_network(const config::Config& config,
                                                    const env::Clock& clock, Reactor& reactor,
                                                    NetworkLimits limits = {},
                                                    Introducer* introducer = nullptr,
-                                                   const std::string* excuse = nullptr);
+                                                   const std::string* excuse = nullptr,
+                                                   Gate* gate = nullptr);
 
 }  // namespace tidemark::os

@@ -42,7 +42,8 @@ class SystemRuntime final : public Runtime {
     TRY(clock);
     clock_ = std::move(*clock);
     reactor_ = Reactor::create(*clock_);
-    auto network = make_network(config, identity, *clock_, *reactor_, {}, introducer, &excuse_);
+    auto network =
+        make_network(config, identity, *clock_, *reactor_, {}, introducer, &excuse_, &gate_);
     TRY(network);
     network_ = std::move(*network);
     return {};

@@ -20,7 +20,7 @@ constexpr std::uint64_t kBatchBytes = 64 * kKiB;  // Small messages that waited 
 }  // namespace
 
 Status take_introduction(Transport& transport, const env::Peer& peer, const Frame& frame) {
-  if (transport.introducer == nullptr) return {};
+  if (transport.introducer == nullptr || peer.guest != env::Peer::Guest::kNo) return {};
   return transport.introducer->meet(peer, frame.number == 0 ? ByteView() : frame.message.body);
 }
 
@@ -49,7 +49,8 @@ void StripedChannel::dial(const config::Node& node, bool waits_its_turn) {
 }
 
 ByteView StripedChannel::introduction() const {
-  return transport_.introducer == nullptr ? ByteView() : transport_.introducer->introduction();
+  if (transport_.introducer == nullptr || peer_.guest != env::Peer::Guest::kNo) return {};
+  return transport_.introducer->introduction();
 }
 
 void StripedChannel::introduce(Stripe& stripe, FrameKind kind, Bytes head) {
@@ -215,6 +216,7 @@ void StripedChannel::on_frame(Connection& from, Frame frame) {
   if (frame.kind == FrameKind::kWelcome && (dialled_ || frame.number != 0)) {
     const Status met = take_introduction(transport_, peer_, frame);
     if (!met) return close(met.error());
+    if (dialled_ && transport_.gate != nullptr) transport_.gate->note_heard_by(*dialled_);
     stripe_of(from)->may_carry = true;
     return dispatch();
   }

@@ -80,7 +80,8 @@ Status make_marks_secret(const std::string& dir) {
 }
 
 Result<Certificate> draft_certificate(const std::string& group, std::string_view role,
-                                      const std::string& name, std::chrono::days life) {
+                                      const std::string& name, std::chrono::days life,
+                                      std::int64_t born_unix_ms = 0) {
   Certificate draft(X509_new());
   auto add = [&](const char* field, std::string_view text) {
     return X509_NAME_add_entry_by_txt(X509_get_subject_name(draft.get()), field, MBSTRING_UTF8,
@@ -94,7 +95,8 @@ Result<Certificate> draft_certificate(const std::string& group, std::string_view
       X509_time_adj_ex(X509_getm_notBefore(draft.get()), -kBackdatedDays, 0, nullptr) &&
       X509_time_adj_ex(X509_getm_notAfter(draft.get()), static_cast<int>(life.count()), 0,
                        nullptr) &&
-      add("O", group) && add("OU", role) && add("CN", name)) {
+      add("O", group) && add("OU", role) && add("CN", name) &&
+      (born_unix_ms == 0 || add("serialNumber", std::to_string(born_unix_ms)))) {
     return draft;
   }
   return fail("cannot certify '{}' of group '{}': {}", name, group, take_openssl_error());
@@ -217,7 +219,8 @@ Status issue(const std::string& dir, const Subject& subject, std::chrono::days l
   }
   const auto signer = load_signer(stem_of_signer(dir, issuer));
   TRY(signer);
-  const auto draft = draft_certificate(subject.group, role_name(subject.role), subject.name, life);
+  const auto draft = draft_certificate(subject.group, role_name(subject.role), subject.name, life,
+                                       subject.born_unix_ms);
   TRY(draft);
   TRY(add_hosts(**draft, subject.hosts));
   return certify(dir + "/" + subject.name, **draft, Rank::kHolder, &*signer);

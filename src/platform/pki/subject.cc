@@ -3,6 +3,7 @@
 #include <openssl/x509.h>
 
 #include <array>
+#include <charconv>
 #include <utility>
 
 namespace tidemark::pki {
@@ -31,11 +32,14 @@ Result<Subject> read_subject(const X509& certificate) {
   if (subject.group.empty() || subject.name.empty()) {
     return fail("the certificate must name one group (O) and one holder (CN)");
   }
-  for (const Role role : {Role::kNode, Role::kOperator, Role::kEtcd}) {
+  const std::string born = field(certificate, NID_serialNumber);
+  std::from_chars(born.data(), born.data() + born.size(), subject.born_unix_ms);
+  for (const Role role :
+       {Role::kNode, Role::kOperator, Role::kEtcd, Role::kBackup, Role::kViewer}) {
     subject.role = role;
     if (field(certificate, NID_organizationalUnitName) == role_name(role)) return subject;
   }
-  return fail("the certificate must name one role (OU): node, operator or etcd");
+  return fail("the certificate must name one role (OU): node, operator, etcd, backup or viewer");
 }
 
 }  // namespace tidemark::pki

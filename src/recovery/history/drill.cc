@@ -29,6 +29,7 @@ class Drill::Volume : public nbd::Export {
 
   std::uint64_t size() const override { return size_; }
   bool read_only() const override { return drill_->access_ == Access::kReadOnly; }
+  std::string made_by() const override { return drill_->made_by_; }
 
   void read(std::uint64_t offset, std::uint32_t length, Callback<Result<Bytes>> done) override {
     drill_->read({id_, offset, length}, std::move(done));

@@ -3,6 +3,7 @@
 
 #include "base/join.h"
 #include "config/quantity.h"
+#include "history/backup_orders.h"
 #include "history/drill_note.h"
 #include "history/history_service.h"
 #include "history/measuring.h"
@@ -46,8 +47,14 @@ void HistoryService::on_request(wire::CallerId id, const proto::Request& request
 }
 
 // Replies, now or later, unless it fails.
-Status HistoryService::obey(wire::CallerId id, const proto::Request& request, Bytes body) {
-  TRY(wire::check_format("the command's protocol", request.version(), undo::kVersion));
+Status HistoryService::obey(wire::CallerId id, const proto::Request& asked, Bytes body) {
+  TRY(wire::check_format("the command's protocol", asked.version(), undo::kVersion));
+  const env::Peer& peer = service_.peer(id);
+  const bool is_backup =
+      peer.guest == env::Peer::Guest::kBackup && asked.order_case() != proto::Request::ORDER_NOT_SET;
+  const auto narrowed = is_backup ? narrow_for_backup(asked, peer.name, *shelf_) : proto::Request();
+  TRY(narrowed);
+  const proto::Request& request = is_backup ? *narrowed : asked;
   const bool reads_the_past =
       request.pin().has_back_to() || request.pin().snapshot() != 0 || request.has_read() ||
       request.has_read_all() || request.has_compare() || request.has_compare_shelves() ||
@@ -66,8 +73,8 @@ Status HistoryService::obey(wire::CallerId id, const proto::Request& request, By
       if (before == members) point.clear_members();
       *answer.mutable_state()->add_points() = std::move(point);
     }
-  } else if (!service_.peer(id).is_operator && !((reads_the_past || request.has_note_drill()) &&
-                                                 service_.peer(id).name == partner())) {
+  } else if (!peer.is_operator && !is_backup &&
+             !((reads_the_past || request.has_note_drill()) && peer.name == partner())) {
     return fail("only an operator's certificate may give orders");
   } else if (request.has_pin()) {
     return pin(id, request.pin(), request.is_pledge());
@@ -252,6 +259,7 @@ void HistoryService::start_drill(wire::CallerId id) {
 Status HistoryService::keep_snapshot(wire::CallerId id, const proto::Request& request) {
   proto::NamedSnapshot about = request.keep_snapshot();
   about.set_is_unconfirmed(request.confirms_later());
+  about.set_made_by(service_.peer(id).name);
   const Caller& caller = callers_.at(id);
   const undo::Held hold = caller.snapshot->hold();
   if (hold->terms().kind == undo::Hold::Kind::kView) return fail("its view was not made to last");

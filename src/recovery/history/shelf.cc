@@ -276,6 +276,14 @@ void Shelf::delete_entry(Entry& entry, bool keeps_changes, const std::string& re
   }
 }
 
+Status Shelf::check_made_by(const std::string& key, const std::vector<std::uint64_t>& ids) const {
+  for (const Entry& entry : entries_) {
+    if (std::ranges::count(ids, entry.about.id()) == 0 || entry.about.made_by() == key) continue;
+    return fail("another key has made snapshot {}", entry.about.name());
+  }
+  return {};
+}
+
 void Shelf::remove(const proto::DeleteSnapshots& order, Callback<Status> done) {
   for (Entry& entry : entries_) {
     if (std::ranges::count(order.ids(), entry.about.id()) == 0) continue;
@@ -548,6 +556,7 @@ Result<std::shared_ptr<nbd::Export>> Shelf::open(const std::string& asked_name) 
     exports = std::make_shared<Drill>(
         std::move(*view), PartnerView::of_snapshot(env_, copy_.shard, copy_.partner(), about.id()),
         Drill::Access::kReadOnly);
+    exports->set_made_by(about.made_by());
     entry->exports = exports;
   }
   if (!since) return exports->open(volume_id(name), volume->size());

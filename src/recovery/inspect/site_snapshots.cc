@@ -6,6 +6,7 @@
 
 #include "base/rules.h"
 #include "config/quantity.h"
+#include "history/backup_id.h"
 #include "inspect/timetable.h"
 #include "ship/half_rollback.h"
 #include "undo/protocol.h"
@@ -126,6 +127,9 @@ Status SiteSnapshots::begin(const history::SnapshotList& listed) {
   about_.Clear();
   about_.set_name(order_.name);
   about_.set_id(env_.loop.random() | 1);
+  if (!order_.backup_key.empty()) {
+    about_.set_id(history::as_backup_id(about_.id(), order_.backup_key));
+  }
   about_.set_keep_ms(order_.keep / 1ms);
   about_.set_is_expendable(order_.is_expendable);
   objections_.clear();

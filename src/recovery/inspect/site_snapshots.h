@@ -20,6 +20,7 @@ struct SnapshotOrder {
   bool may_be_partial = false;       // It leaves out any database that its cut lacks.
   bool is_expendable = false;        // It ends sooner than let replication wait for disk space.
   Nanos lock{};                      // For so long, no order ends it.
+  std::string backup_key;            // Its maker's name, if that has only this role.
 };
 
 // What a promoted source's second copies say as standbys. The owners then say nothing.

@@ -1,0 +1,48 @@
+// A node's part in revocations, write limits and the log of orders. Loop thread only.
+//
+// Every node of both sites stores all three, and evens them out with a neighbour in each site. So
+// they need no etcd and no leader, and outlast any node that is not the last.
+#pragma once
+
+#include "access/archive.h"
+#include "access/neighbour.h"
+#include "wire/callers.h"
+
+namespace tidemark::access {
+
+class Keeper {
+ public:
+  // Blocks. `config` and `gate` must outlive it.
+  Keeper(env::Env env, const config::Config& config, const config::Node& self, os::Gate& gate);
+  ~Keeper();
+  Keeper(const Keeper&) = delete;
+  Keeper& operator=(const Keeper&) = delete;
+
+  const Decrees& decrees() const { return decrees_; }
+  const OrderLog& log() const { return log_; }
+
+ private:
+  void on_request(wire::CallerId caller, const proto::Request& request);
+  void obey(wire::CallerId caller, const proto::Request& request);
+  void list(std::int64_t since_unix_ms, proto::Reply& reply) const;
+  Status take(const proto::Decree& decree, const std::string& from);
+  proto::Gossip answer(const proto::Gossip& theirs, const std::string& from);
+  proto::Gossip summary(bool wants_theirs) const;
+  void note_news();
+  void spread();
+  void note_asked(std::size_t neighbour);
+
+  env::Env env_;
+  os::Gate& gate_;
+  Decrees decrees_;
+  OrderLog log_{{}};
+  Archive archive_;
+  std::set<wire::CallerId> gossips_;
+  wire::Callers<proto::Request> callers_;
+  std::vector<std::unique_ptr<Neighbour>> neighbours_;
+  std::set<std::size_t> asked_;  // Those of them that have answered, or found nobody.
+  std::unique_ptr<env::Timer> spread_timer_;
+  std::unique_ptr<env::Timer> doubt_timer_;
+};
+
+}  // namespace tidemark::access

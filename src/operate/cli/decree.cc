@@ -1,0 +1,41 @@
+#include "cli/decree.h"
+
+#include <ranges>
+
+#include "access/decrees.h"
+#include "cli/output.h"
+
+namespace tidemark::cli {
+
+access::Canvass::Answers canvass(Session& session, const std::vector<std::string>& nodes,
+                                 const access::proto::Request& request) {
+  std::optional<access::Canvass> asking;
+  return session.await<access::Canvass::Answers>([&](auto done) {
+    asking.emplace(session.env().loop, session.env().network, nodes, request,
+                   access::Canvass::Terms{.patience = 10s, .after_the_first = 5s}, done);
+  });
+}
+
+Result<access::Canvass::Answers> proclaim(Session& session, access::proto::Decree decree) {
+  TRY(access::sign(session.env().network, decree));
+  access::proto::Request request;
+  *request.mutable_decree() = std::move(decree);
+  const auto all = std::views::keys(session.config().nodes);
+  auto answers = canvass(session, {all.begin(), all.end()}, request);
+  const auto others = std::views::keys(answers.problems);
+  const std::vector<std::string> silent(others.begin(), others.end());
+  report()["silent_nodes"] = silent;
+  const std::vector<std::string> own = session.config().nodes_of(session.site());
+  if (std::ranges::includes(silent, own)) {
+    return fail("no node of {} has stored the order. {}: {}", session.site(), own.front(),
+                answers.problems.at(own.front()));
+  }
+  if (silent.empty()) return answers;
+  fmt::print(stderr,
+             "tidemark: the order is not stored on {} ({}). Each takes it as soon as it reaches a "
+             "node that has it. If the link is down, run this in the other site too\n",
+             status::name_a_few(silent), answers.problems.begin()->second);
+  return answers;
+}
+
+}  // namespace tidemark::cli
