@@ -224,3 +224,69 @@ tests:
         eval_time: 13m
         exp_samples:
           - {labels: '{alertname="TidemarkHistoryShort"}', value: 1}
+  - name: the link goes down, and later the source site too
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x30}
+      - {series: 'tidemark_node_info{site="east"}', values: 1x10 stale}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0+60x30}
+      - {series: 'tidemark_site_source{site="west"}', values: 0x30}
+      - {series: 'tidemark_site_state{site="west",state="disconnected"}', values: 0 1x29}
+      - {series: 'tidemark_site_history_problems{site="west"}', values: 0 0 1x28}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TidemarkLinkDown"}', value: 1}
+          - {labels: '{alertname="TidemarkLagHigh"}', value: 1}
+          - {labels: '{alertname="TidemarkLagUnknown"}', value: 1}
+      - expr: *firing
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="TidemarkSourceSiteDown"}', value: 1}
+          - {labels: '{alertname="TidemarkLagHigh"}', value: 1}
+          - {labels: '{alertname="TidemarkLagUnknown"}', value: 1}
+  - name: the standby site dies
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="east"}', values: 1x30}
+      - {series: 'tidemark_node_info{site="west"}', values: 1 stale}
+      - {series: 'tidemark_site_source{site="east"}', values: 1x30}
+      - {series: 'tidemark_site_state{site="east",state="disconnected"}', values: 0 1x29}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="TidemarkLagUnknown"}', value: 2}
+  - name: on Monday a backlog grows for 20 minutes, and drains
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{site="west"}', values: 1x50}
+      - {series: 'tidemark_site_lag_seconds{site="west"}', values: 0+20x20 400-20x20 0x9}
+      - {series: 'tidemark_site_state{site="west",state="catching-up"}', values: 0 1x39 0x9}
+      - {series: 'tidemark_site_committed_cut{site="west"}', values: 0+100x50}
+    promql_expr_test:
+      - expr: count by (alertname) (count_over_time(ALERTS[50m]))
+        eval_time: 50m
+        exp_samples:
+          - {labels: '{alertname="TidemarkBacklog"}', value: 1}
+  - name: one backlog goes on growing, and with another the commits stop
+    interval: 1m
+    input_series:
+      - {series: 'tidemark_node_info{group="a"}', values: 1x50}
+      - {series: 'tidemark_site_lag_seconds{group="a"}', values: 0+20x50}
+      - {series: 'tidemark_site_state{group="a",state="catching-up"}', values: 1x50}
+      - {series: 'tidemark_site_committed_cut{group="a"}', values: 0+100x50}
+      - {series: 'tidemark_site_lag_seconds{group="b"}', values: 100x50}
+      - {series: 'tidemark_site_state{group="b",state="catching-up"}', values: 1x50}
+      - {series: 'tidemark_site_committed_cut{group="b"}', values: 0+100x10 1000x39}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 14m
+        exp_samples:
+          - {labels: '{alertname="TidemarkBacklog"}', value: 1}
+          - {labels: '{alertname="TidemarkLagHigh"}', value: 1}
+      - expr: *firing
+        eval_time: 32m
+        exp_samples:
+          - {labels: '{alertname="TidemarkLagHigh"}', value: 2}

@@ -25,6 +25,7 @@ COMMANDS = {
     "snapshot create by-{key} --site west": {"operator", "backup"},
     "snapshot delete by-{key} --site west": {"operator", "backup"},
     "drill start --site west": OPERATOR,
+    "drill exports --site west": EVERYONE,
     "drill stop --site west": OPERATOR,
     "verify --site west": OPERATOR,
     "limit none --site east": OPERATOR,

@@ -20,35 +20,55 @@ def test_a_database_on_two_hosts_is_claimed_by_neither(lab: Lab) -> None:
         assert wait_until(lambda: fetch(hosts[node], "/serves/db000")[0], "an answer") == 404
 
 
-def test_alerts_fire_with_the_first_rack_of_each_site_lost(lab: Lab) -> None:
-    small_lab(lab, hosts=4, racks=2, standby_nodes=4, no_start=True)
-    targets = [f"{host}:{HTTP_PORT}" for host in start_with_port(lab).values()]
-    settings = lab.scratch / "prometheus.yml"
-    settings.write_text(json.dumps({
-        "global": {"scrape_interval": "3s", "evaluation_interval": "1s"},
-        "rule_files": [str(ALERTS)],
-        "scrape_configs": [{"job_name": "tidemark", "static_configs": [{"targets": targets}]}]}))
-    lab.spawn("prometheus", "prometheus", f"--config.file={settings}",
-              "--web.listen-address=127.0.0.1:0", f"--storage.tsdb.path={lab.scratch}/series")
-    port = int(wait_until(lambda: re.findall(r'"Listening on" address=127.0.0.1:(\d+)',
-                                             lab.log("prometheus")), "Prometheus")[0])
+class Prometheus:
+    def __init__(self, lab: Lab) -> None:
+        """Starts the lab too."""
+        targets = [f"{host}:{HTTP_PORT}" for host in start_with_port(lab).values()]
+        settings = lab.scratch / "prometheus.yml"
+        settings.write_text(json.dumps({
+            "global": {"scrape_interval": "3s", "evaluation_interval": "1s"},
+            "rule_files": [str(ALERTS)],
+            "scrape_configs": [{"job_name": "tidemark", "static_configs": [{"targets": targets}]}]}))
+        lab.spawn("prometheus", "prometheus", f"--config.file={settings}",
+                  "--web.listen-address=127.0.0.1:0", f"--storage.tsdb.path={lab.scratch}/series")
+        self.port = int(wait_until(lambda: re.findall(r'"Listening on" address=127.0.0.1:(\d+)',
+                                                      lab.log("prometheus")), "Prometheus")[0])
+        wait_until(lambda: len(self.series("tidemark_node_info")) == len(targets), "scrapes")
 
-    def series(name: str) -> list[dict[str, str]]:
-        code, text = fetch("127.0.0.1", f"/api/v1/query?query={name}", port)
+    def series(self, name: str) -> list[dict[str, str]]:
+        code, text = fetch("127.0.0.1", f"/api/v1/query?query={name}", self.port)
         assert code == 200, text
         return [one["metric"] for one in json.loads(text)["data"]["result"]]
 
-    def await_alert(name: str, **labels: str) -> None:
+    def has_alert(self, name: str, **labels: str) -> bool:
         labels["alertname"] = f"Tidemark{name}"
-        wait_until(lambda: any(one.items() >= labels.items() for one in series("ALERTS")),
-                   str(labels), timeout=120)
-    wait_until(lambda: len(series("tidemark_node_info")) == len(targets), "scrapes")
+        return any(one.items() >= labels.items() for one in self.series("ALERTS"))
+
+    def await_alert(self, name: str, **labels: str) -> None:
+        wait_until(lambda: self.has_alert(name, **labels), f"{name} {labels}", timeout=120)
+
+
+def test_alerts_fire_with_the_first_rack_of_each_site_lost(lab: Lab) -> None:
+    small_lab(lab, hosts=4, racks=2, standby_nodes=4, no_start=True)
+    prometheus = Prometheus(lab)
     lost = ["east-0", "east-1", "west-0", "west-1"]
     lab.kill(*lost)
-    await_alert("DatabasesDown", site="east", alertstate="firing")
+    prometheus.await_alert("DatabasesDown", site="east", alertstate="firing")
     for node in lost:
-        await_alert("NodeSilent", member=node)
-    await_alert("Exposed", site="west")
+        prometheus.await_alert("NodeSilent", member=node)
+    prometheus.await_alert("Exposed", site="west")
+
+
+def test_a_dead_source_site_raises_another_alert_than_a_dead_link(lab: Lab) -> None:
+    small_lab(lab, hosts=2, no_start=True)
+    prometheus = Prometheus(lab)
+    lab.wait()
+    lab.link("down")
+    prometheus.await_alert("LinkDown")
+    assert not prometheus.has_alert("SourceSiteDown", alertstate="firing")
+    lab.kill("east")
+    prometheus.await_alert("SourceSiteDown", site="east", severity="critical", alertstate="firing")
+    assert not prometheus.has_alert("LinkDown")
 
 
 def test_a_node_answers_two_proxies_checks_of_each_database(lab: Lab) -> None:

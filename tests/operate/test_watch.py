@@ -61,6 +61,14 @@ def test_rules_pass_their_unit_tests():
     run("promtool", "test", "rules", MONITORING / "alerts_test.yml")
 
 
+def test_each_alert_links_to_a_section_of_the_runbook():
+    rules = (MONITORING / "alerts.yml").read_text()
+    linked = re.findall(r"runbook_url: \S+/runbook.md#(\S+)", rules)
+    runbook = (MONITORING.parent / "docs" / "runbook.md").read_text()
+    assert len(linked) == rules.count("- alert:")
+    assert set(linked) <= set(re.findall(r"^### (.*)", runbook, re.M))
+
+
 def test_only_lookouts_give_the_site_and_an_unknown_lag_is_left_out(lab):
     nodes = up(lab)
     for node in "east-0", "east-1", "west-0", "west-1":
