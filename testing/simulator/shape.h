@@ -22,7 +22,7 @@ struct Shape {
   config::Mirrors mirrors = config::Mirrors::kAuto;
   Nanos history_window{};
   bool start_unconfirmed = false;
-  std::optional<Nanos> move_after = config::Failover{}.move_after;
+  std::optional<Nanos> move_after = 15s;  // Time for a scenario to act on a seal.
   // The volume files exist before the first start, with other data in each site.
   bool is_prefilled = false;
   bool is_split = false;   // Each database has its log on one shard and its data on the one before.

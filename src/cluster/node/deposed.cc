@@ -243,8 +243,8 @@ void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
         {status::Code::kEtcdDown,
          "its folder may be older than its adopted volumes, and only etcd can tell: start that"});
   }
-  if (is_judged() && is_lost_disk())
-    status::set_problem(status, {status::Code::kSalvageUnready, kLostDisk});
+  status.set_is_old_disk(is_judged() && is_lost_disk());
+  if (status.is_old_disk()) status::set_problem(status, {status::Code::kSalvageUnready, kLostDisk});
   status.set_wrote_until_fenced(state().quiesced_epoch() != state().served_epoch());
   for (const ship::proto::Volume& volume : state().layout().volumes()) {
     if (ship::rollback_of(volume) == nullptr) continue;

@@ -70,11 +70,12 @@ void Inheriting::graft() {
   auto graft = [env = copy_.env, remove_backlog = copy_.disk.backlog_removal(),
                 folder = copy_.disk.folder(), seal = ship::from_wire(held_.exact()),
                 state = state_as_owner().SerializeAsString(),
+                run_ends = ship::from_wire(state().owners_run_ends()),
                 backlog = backlog::Options{.folder = copy_.disk.backlog_folder(copy_.epoch()),
                                            .random = copy_.env.loop.random()},
                 changes = std::exchange(changes_, {})]() -> Status {
     TRY(remove_backlog());
-    TRY(store::graft(env, folder, seal, state));
+    TRY(store::graft(env, folder, seal, state, run_ends));
     if (!changes || !rule_holds("an-heir-lists-what-the-standby-lacks")) return {};
     // A full disk must not stop a handover.
     return ship::inherit_chain(env.disk, backlog, *changes, seal.lsn) ? Status{} : remove_backlog();

@@ -116,22 +116,9 @@ void date_mix(const Copy& copy, const std::optional<Layout>& at_point, Volume& v
   }
 }
 
-// Volumes never shrink. So this is the word of an old disk, as that of a host which was replaced.
-bool is_outgrown(const Layout& told, const Layout& known, std::uint64_t held) {
-  const Layout then = ship::layout_at(known, Lsn{held});
-  return std::ranges::any_of(told.volumes(), [&](const Volume& volume) {
-    const Volume* had = ship::find_volume(then, volume.name());
-    return had != nullptr && !volume.sizes().empty() &&
-           known_birth(ship::find_volume(known, volume.name())->born()) ==
-               known_birth(volume.born()) &&
-           ship::size_of(volume) < ship::size_of(*had);
-  });
-}
-
 }  // namespace
 
 Layout with_past(Layout told, const Layout& known, std::uint64_t held) {
-  if (is_outgrown(told, known, held)) return known;
   for (Volume& volume : *told.mutable_volumes()) {
     const Volume* had = ship::find_volume(known, volume.name());
     if (had == nullptr || known_birth(had->born()) != known_birth(volume.born())) continue;

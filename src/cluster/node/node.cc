@@ -33,12 +33,8 @@ constexpr Nanos kLongestUncompared = 1500ms;  // For a status that was not asked
 constexpr const char* kTrialKey = "trial";
 
 // The shards on which a disk that was used before there were votes has missed none.
-std::vector<std::string> inherited_votes(env::Disk& disk, const config::Config& config,
-                                         const config::Node& self, const wire::Epoch& epoch,
-                                         bool has_shards) {
-  const auto files = disk.list(self.data_dir).value_or(std::vector<std::string>{});
-  if (std::ranges::count(files, "owners") > 0) return {};
-  if (!has_shards && std::ranges::count(files, "notes") == 0) return {};
+std::vector<std::string> inherited_votes(const config::Config& config, const config::Node& self,
+                                         const wire::Epoch& epoch) {
   std::vector<std::string> shards;
   for (const auto& [name, shard] : config.shards) {
     if (config.has_copy_on(name, self) ||
@@ -89,9 +85,13 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
             is_of_this_site, std::bind_front(&Node::testify, this),
             std::bind_front(&Node::give_word, this),
             [this](const std::string& shard) { return config_.shards.contains(shard); }});
+    const bool is_upgraded =
+        !began_empty_ && std::ranges::all_of(std::views::values(shards_), [](const auto& shard) {
+          return shard->is_of_an_earlier_release() || !shard->stored_record().has_epoch();
+        });
     ballot_box_.emplace(
         env, self_.data_dir + "/owners",
-        inherited_votes(env.disk, config, self_, record().epoch(), !began_empty_),
+        is_upgraded ? inherited_votes(config, self_, record().epoch()) : std::vector<std::string>{},
         notes::BallotBox::Events{
             [this]() -> const wire::Epoch& { return record().epoch(); },
             [this](const std::string& other) {

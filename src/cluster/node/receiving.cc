@@ -261,7 +261,11 @@ Status Receiving::follow_owner(const ship::proto::Follow& order) {
   const bool sets_aside = state().has_unpromoted() && !state().unpromoted().has_end();
   const bool must_set_aside =
       order.is_foreign() && !sets_aside && rule_holds("a-local-copy-sets-lost-writes-aside");
-  if (!takes_cuts() && !must_set_aside) return {};
+  if (!takes_cuts() && !must_set_aside) {
+    *state().mutable_owners_run_ends() = order.run_ends();
+    copy_.disk.save_state([] {});
+    return {};
+  }
   // A restore takes the later of the two images.
   const std::uint64_t image =
       is_a_cut(state().image()) ? state().image().source_position().lsn() : 1;

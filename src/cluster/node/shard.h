@@ -28,6 +28,7 @@ class Shard final : private Copy {
   ~Shard();
 
   const wire::SiteRecord& stored_record() const { return disk.state().record(); }
+  bool is_of_an_earlier_release() const { return disk.is_of_an_earlier_release(); }
   // Stops serving, since `later` is of a later epoch. follow() comes next.
   void leave_epoch(const wire::SiteRecord& later);
   // `is_the_sites`: the record is not only what this node's disks say.

@@ -178,6 +178,7 @@ Status ShardDisk::adopt(Result<Opened> opened) {
   occupied_ = std::move(opened->occupied);
   was_replicated_ = opened->was_replicated;
   state_ = std::move(opened->state);
+  is_of_an_earlier_release_ = state_.has_record() && state_.format() < kStateFormat;
   if (state_.format() < kStateFormat) {
     move_rollbacks_into_layout(state_);
     doubt_withheld_volumes(state_);

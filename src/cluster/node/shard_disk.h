@@ -48,6 +48,8 @@ class ShardDisk {
   std::optional<backlog::Folder> take_backlog(const backlog::Wanted& wanted);
   // Whether the node had a sign of replication when the store was opened. Only with that off.
   Result<bool> was_replicated() const { return was_replicated_; }
+  // Its state was last stored by a release up to 0.2.1, when it was opened.
+  bool is_of_an_earlier_release() const { return is_of_an_earlier_release_; }
   // The store gets the config's present volumes when it is next opened, as it is for a new role.
   void follow_config(const config::Node& node);
   const std::vector<store::VolumeSpec>& volumes() const { return options_.volumes; }
@@ -131,6 +133,7 @@ class ShardDisk {
   Result<bool> was_replicated_;
   std::optional<backlog::Folder> backlog_;
   env::LooseWorkers loose_{env_.loop};
+  bool is_of_an_earlier_release_ = false;
   bool has_had_role_ = false;
   bool has_been_in_step_ = false;
   proto::ShardState state_;

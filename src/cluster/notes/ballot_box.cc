@@ -52,7 +52,7 @@ void BallotBox::load(const std::vector<std::string>& inherited) {
       proto::Slot& slot = (*votes_.mutable_by_shard())[shard] = blank_in(events_.epoch());
       *slot.mutable_vote()->mutable_owner() = wire::last_move(events_.epoch(), shard);
     }
-    // Before a new disk gets any data, or its next start would take it for an upgraded one.
+    // Before a shard stores this release's format, which would make the next start blank.
     is_changed_ = !env::replace_file(env_.disk, path_, content());
     if (is_changed_) timer_->set(kRetryDelay);
     return;

@@ -30,10 +30,11 @@ Claim::Claim(env::Env env, notes::Poll::Question question, env::Revision made_at
 
 // An owner that may answer has not been replaced, so a blank voter has lost nothing that matters.
 void Claim::propose() {
+  notes::proto::Vote vote = poll_.latest();
+  if (wire::is_later(vote.owner(), owner())) rival_ = vote.owner().node();
   const Basis basis =
       poll_.may_propose(Basis::kQuorum) || !events_.may_answer() ? Basis::kQuorum : Basis::kVouched;
   if (!poll_.may_propose(basis)) return;
-  notes::proto::Vote vote = poll_.latest();
   if (!wire::is_later(vote.owner(), owner())) {
     *vote.mutable_owner() = owner();
     if (!has_won_) vote.set_claim(poll_.ballot_number());
@@ -63,7 +64,8 @@ void Claim::on_tick() {
   propose();
   if (!events_.is_needed()) return;
   // Whoever can answer has had the time to.
-  if (env_.clock.steady() - began_at_ >= kQuietWait && events_.has_operators_word()) {
+  if (env_.clock.steady() - began_at_ >= kQuietWait && events_.has_operators_word() &&
+      (rival_.empty() || !rule_holds("a-vote-outweighs-the-operator"))) {
     return events_.on_holds();
   }
   if (!std::exchange(has_asked_etcd_, true)) ask_etcd();
@@ -86,10 +88,16 @@ void Claim::ask_etcd() {
 std::string Claim::problem() const {
   if (!events_.is_needed() || env_.clock.steady() - began_at_ < kQuietWait) return "";
   const std::vector<std::string> silent = poll_.silent();
+  const std::string awaited =
+      fmt::to_string(fmt::join(silent.empty() ? question_.voters : silent, " or "));
+  if (!rival_.empty()) {
+    return fmt::format("waits for {} to vote on who owns it, as it may have been handed over to {}",
+                       awaited, rival_);
+  }
   return fmt::format(
       "waits for {} to vote on who owns it. If the site's etcd has not been put back from a "
       "backup, run `tidemark confirm --site {} --trust-etcd`",
-      fmt::join(silent.empty() ? question_.voters : silent, " or "), question_.epoch.source_site());
+      awaited, question_.epoch.source_site());
 }
 
 }  // namespace tidemark::takeover

@@ -5,7 +5,7 @@
 //   -----------------------------------------------------------------|------------------------
 //   the voters have decided for it (notes/poll.h)                    | notes that in its key
 //   the key has such a note, and etcd has had no break since         | goes on asking them
-//   the operator vouches for etcd                                    | goes on asking them
+//   the operator vouches for etcd, and no voter names a later owner  | goes on asking them
 //
 // While it lives it also enrols any voter that turns up blank. Destroying it cancels it.
 #pragma once
@@ -46,6 +46,7 @@ class Claim {
   env::Revision made_at_;
   Events events_;
   Nanos began_at_ = env_.clock.steady();
+  std::string rival_;  // A later owner that a voter has named, in any round.
   bool has_won_ = false;
   bool has_asked_etcd_ = false;
   notes::Poll poll_;

@@ -119,6 +119,7 @@ Status LocalFeed::begin_channel(const ship::proto::Progress& held) {
     ship::proto::ToStandby message;
     message.mutable_follow()->set_committed(std::to_underlying(events_.committed()));
     message.mutable_follow()->set_is_foreign(is_strange || is_from_before);
+    *message.mutable_follow()->mutable_run_ends() = ship::to_wire(store_.run_ends());
     line_.send(wire::pack(message));
   }
   sent_ = held;

@@ -89,8 +89,9 @@ struct Failover {
   // it if something else keeps a deposed site's engines off. See
   // journal/bugs/w33-unconfirmed-source.md.
   bool start_unconfirmed = false;
-  // A shard whose node has failed is handed to its local copy after this long. None: only by order.
-  std::optional<Nanos> move_after = 15s;
+  // A shard is handed to its local copy this long after its node's last sign of life. None: only by
+  // order.
+  std::optional<Nanos> move_after = 5s;
 };
 
 struct Config {

@@ -95,7 +95,6 @@ void read_history(const Field& table, History& history) {
 void read_failover(const Field& table, Failover& failover) {
   table.allow_only({"start_unconfirmed", "move_after"});
   if (const Field field = table["start_unconfirmed"]) failover.start_unconfirmed = field.boolean();
-  failover.move_after = 5s;
   if (const Field field = table["move_after"]) {
     failover.move_after.reset();
     if (field.text() != "never") failover.move_after = field.duration("1 s", "24 h");

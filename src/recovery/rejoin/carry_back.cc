@@ -85,8 +85,7 @@ Account account_of(const config::Config& config, const std::string& site,
       const bool is_ready = shard.phase() == phase && !shard.is_absent();
       (is_ready ? ready : unready).insert(shard.name());
       if (is_ready) note_ready(config, shard, account);
-      if (is_ready && phase == ShardStatus::FENCED && !shard.problem().empty() &&
-          shard.journaled_bytes() != 0) {
+      if (is_ready && shard.is_old_disk() && shard.journaled_bytes() != 0) {
         for (const std::string& volume : status::volumes_of(config, {shard.name()})) {
           account.on_old_disk[volume] = node;
         }

@@ -7,6 +7,18 @@
 
 namespace tidemark::ship {
 
+RunEnds to_wire(const std::vector<store::Position>& run_ends) {
+  RunEnds told;
+  for (const store::Position& end : run_ends) told.Add(to_wire(end));
+  return told;
+}
+
+std::vector<store::Position> from_wire(const RunEnds& run_ends) {
+  std::vector<store::Position> ends;
+  for (const wire::Position& end : run_ends) ends.push_back(from_wire(end));
+  return ends;
+}
+
 wire::Position to_wire(const store::Position& position) {
   wire::Position out;
   out.set_incarnation(position.incarnation);

@@ -34,6 +34,10 @@ struct Terms {
 
 inline std::string service_of(const std::string& shard) { return "ship/" + shard; }
 
+using RunEnds = google::protobuf::RepeatedPtrField<wire::Position>;
+
+RunEnds to_wire(const std::vector<store::Position>& run_ends);
+std::vector<store::Position> from_wire(const RunEnds& run_ends);
 wire::Position to_wire(const store::Position& position);
 store::Position from_wire(const wire::Position& position);
 proto::Cursor to_wire(const backlog::Cursor& cursor);

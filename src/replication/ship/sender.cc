@@ -38,7 +38,8 @@ Sender::Sender(env::Env env, Outbox& outbox, dedup::Finder& finder, bandwidth::C
                 [this](const Error& error) { end_session(error); },
                 [this](wire::Epoch epoch) { events_.on_higher_epoch(std::move(epoch)); },
                 [this] { return outbox_.summary().base; },
-                [this](const std::string& volume) { events_.on_fit(volume, true); }}) {
+                [this](const std::string& volume) { events_.on_fit(volume, true); },
+                [this] { return to_wire(outbox_.store().run_ends()); }}) {
   standby_.thin_route().set_meter({[this, &pacing] {
                                      return pacing.cap() == 0
                                                 ? UINT64_MAX

@@ -188,6 +188,7 @@ void StandbyLine::greet() {
   *hello.mutable_epoch() = terms_.epoch;
   if (terms_.layout) *hello.mutable_layout() = *terms_.layout;
   if (terms_.mandate) *hello.mutable_mandate() = *terms_.mandate;
+  if (events_.run_ends) *hello.mutable_run_ends() = events_.run_ends();
   hello.set_secret(terms_.secret);
   hello.mutable_kin()->Assign(terms_.kin.begin(), terms_.kin.end());
   hello.set_is_other_copy_sick(!sick_.empty() && sick_ != node());

@@ -27,6 +27,7 @@ class StandbyLine {
     Callback<wire::Epoch> on_higher_epoch;  // Or a later owner. May not destroy the line.
     std::function<Lsn()> listed_from;       // If given: a copy that holds less must be compared.
     Callback<const std::string&> on_too_large;  // If given: no copy can hold this volume.
+    std::function<RunEnds()> run_ends;          // If given: for the hello.
   };
 
   StandbyLine(env::Env env, Terms terms, Events events);

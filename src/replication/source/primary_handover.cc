@@ -1,5 +1,6 @@
 // An owner's part in a handover; see takeover/handover.h.
 #include "base/rules.h"
+#include "group/config_keeper.h"
 #include "source/primary.h"
 #include "status/problem_code.h"
 
@@ -41,7 +42,10 @@ bool Primary::may_have_an_heir() {
   if (std::exchange(is_just_promoted_, false)) return false;
   // A blank disk is cleared only if nobody, the standby included, has heard of a write.
   const bool is_added = store_.head() == Lsn{} && !start_check_->has_started_unheard();
-  if (!guard_ && (start_check_->is_new() || is_added)) return false;
+  const bool may_be_emptied = start_check_->may_have_begun_elsewhere() &&
+                              site_->keeper().edition().version().serial() > 1 &&
+                              rule_holds("an-emptied-disk-needs-a-vote");
+  if (!guard_ && (start_check_->is_new() || is_added) && !may_be_emptied) return false;
   return !heir_.empty() && (!site_->interim().feeds_second_copies() || has_bequeathed_);
 }
 

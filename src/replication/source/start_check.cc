@@ -287,6 +287,11 @@ bool StartCheck::has_started_unheard() const {
          !has_any_answer(copies_);
 }
 
+bool StartCheck::may_have_begun_elsewhere() const {
+  auto is_silent = [](const auto& peer) { return peer.word < notes::Word::kNothing; };
+  return is_new_ && std::ranges::any_of(peers_.statements(), is_silent);
+}
+
 status::Problem StartCheck::problem() const {
   using enum status::Code;
   if (stage_ == Stage::kHearing && host_note_ && host_note_->objects() && !took_operators_word_) {

@@ -80,6 +80,8 @@ class StartCheck {
   status::Problem problem() const;
   bool is_new() const { return is_new_; }  // The standby has said that no disk has begun it.
   bool has_started_unheard() const;        // By its copies in the other site.
+  // It passed as new, but a shard that a reload added can begin without the standby.
+  bool may_have_begun_elsewhere() const;
 
  private:
   enum class Stage { kHearing, kHome, kNew, kNoting, kServing, kEnded };

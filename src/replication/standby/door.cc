@@ -7,11 +7,20 @@
 #include "group/companions.h"
 #include "group/placement.h"
 #include "ship/voucher.h"
+#include "store/run_ends.h"
 #include "wire/owners.h"
 #include "wire/record.h"
 
 namespace tidemark::standby {
 namespace {
+
+// As that of a host which was replaced. It is greeted all the same, and so learns that it is old.
+bool is_of_an_old_disk(const ship::proto::Hello& hello, const Replica& replica) {
+  const ship::proto::Progress& held = replica.inbox().durable();
+  return held.epoch() == hello.epoch().number() &&
+         store::rules_out(ship::from_wire(hello.run_ends()), ship::from_wire(held.exact())) &&
+         rule_holds("no-layout-from-an-old-disk");
+}
 
 using Sender = Replica::Sender;
 
@@ -121,8 +130,8 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
     }
     has_only_greeted_ = false;
     heard_at_ = env_.clock.steady();
-    // A partner that is behind has an older layout, and sends nothing after its hello.
-    if (const auto layout = std::exchange(partner_layout_, std::nullopt)) {
+    // A partner that is behind, or an old disk, has an older layout and sends only its hello.
+    if (const auto layout = std::exchange(untaken_layout_, std::nullopt)) {
       if (!events_.take_layout(*layout)) return hang_up();
     }
     return pass_on(std::move(message), std::move(body));
@@ -137,9 +146,11 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
   has_had_sender_ = has_only_greeted_ = true;
   sender_kind_ = kind_of(caller, message.hello());
   heard_at_ = env_.clock.steady();
-  partner_layout_.reset();
-  if (is_partner(caller) && message.hello().has_layout())
-    partner_layout_ = message.hello().layout();
+  untaken_layout_.reset();
+  if (message.hello().has_layout() &&
+      (is_partner(caller) || is_of_an_old_disk(message.hello(), **replica))) {
+    untaken_layout_ = message.hello().layout();
+  }
   replica_ = *replica;
   secret_.reset();
   if (sender_kind_ == Sender::kOwner)
@@ -223,7 +234,9 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
                                              volume.substr(0, volume.find('/'))),
                                  EAGAIN});
   }
-  if (hello.has_layout() && !is_partner(caller)) TRY(events_.take_layout(hello.layout()));
+  if (hello.has_layout() && !is_partner(caller) && !is_of_an_old_disk(hello, **replica)) {
+    TRY(events_.take_layout(hello.layout()));
+  }
   return replica;
 }
 

@@ -67,7 +67,7 @@ class Door {
   Replica::Sender sender_kind_ = Replica::Sender::kOwner;
   Nanos heard_at_{};                                   // From the sender.
   Replica* replica_ = nullptr;                         // While there is a sender.
-  std::optional<ship::proto::Layout> partner_layout_;  // Until its first message.
+  std::optional<ship::proto::Layout> untaken_layout_;  // Until its first message.
   std::optional<Bytes> secret_;                        // If the sender is the owner.
   ship::proto::Mandate mandate_;                       // These two, if it is a stand-in.
   std::optional<ship::proto::Progress> stood_in_to_;

@@ -1,11 +1,36 @@
 #include "store/graft.h"
 
+#include <algorithm>
+
+#include "base/rules.h"
 #include "store/lineage.h"
+#include "store/run_ends.h"
 #include "store/superblock.h"
 
 namespace tidemark::store {
+namespace {
 
-Status graft(env::Env env, const std::string& folder, const Position& end, const Bytes& state) {
+void inherit_runs(pb::Superblock& superblock, const Position& end, std::vector<Position> ends) {
+  if (!ends.empty()) ends.front().lsn = std::max(ends.front().lsn, end.lsn);
+  // They are of another history if the copy had yet to follow that store, or to save them.
+  const bool are_usable = std::ranges::is_sorted(ends, std::greater{}, &Position::lsn) &&
+                          ends.size() > 1 && ends.back().lsn < end.lsn && !rules_out(ends, end) &&
+                          rule_holds("an-heir-knows-its-owners-runs");
+  if (!are_usable) ends = {end, end};
+  superblock.set_unchecked_until(std::to_underlying(ends.back().lsn));
+  pb::Lineage& lineage = *superblock.mutable_lineage();
+  lineage.Clear();
+  for (std::size_t run = ends.size() - 1; run-- > 0;) {
+    lineage.add_first_lsns(lineage.incarnations().empty() ? 0
+                                                          : std::to_underlying(ends[run + 1].lsn));
+    lineage.add_incarnations(ends[run].incarnation);
+  }
+}
+
+}  // namespace
+
+Status graft(env::Env env, const std::string& folder, const Position& end, const Bytes& state,
+             std::vector<Position> run_ends) {
   const std::string path = folder + "/superblock";
   const auto file = env.disk.open(path, env::OpenMode::kExisting);
   TRY(file);
@@ -20,9 +45,7 @@ Status graft(env::Env env, const std::string& folder, const Position& end, const
   superblock->mutable_checkpoint()->set_lsn(lsn);
   superblock->mutable_checkpoint()->set_hash(env.loop.random() | 1U);
   for (auto& [id, birth] : *superblock->mutable_births()) birth.clear_void_until();
-  superblock->clear_lineage();
-  superblock->mutable_lineage()->add_incarnations(end.incarnation);
-  superblock->mutable_lineage()->add_first_lsns(0);
+  inherit_runs(*superblock, end, std::move(run_ends));
   // No record that is still in the ring can pass as one of this incarnation's.
   TRY(begin_incarnation(*superblock, end.lsn, env.loop.random()));
   return slots.write(superblock->SerializeAsString());

@@ -9,6 +9,7 @@
 #include "store/mending_reads.h"
 #include "store/pacer.h"
 #include "store/rebirth.h"
+#include "store/run_ends.h"
 #include "store/truncator.h"
 
 namespace tidemark::store {
@@ -61,12 +62,19 @@ class JournaledStore final : public Store, private Host {
   bool has_in_history(const Position& claimed) const override {
     if (claimed.lsn > head()) return false;
     if (!rule_holds("history-matches")) return true;
-    const Lsn grafted_at{superblock_.contents().grafted_at()};
-    if (grafted_at != Lsn{} && claimed.lsn <= grafted_at) return true;
+    const pb::Superblock& contents = superblock_.contents();
+    if (contents.grafted_at() != 0 && claimed.lsn <= Lsn{contents.grafted_at()}) {
+      return claimed.lsn <= unchecked_until(contents) ||
+             writer_up_to(contents.lineage(), claimed.lsn) == claimed.incarnation;
+    }
     const Position own = position(claimed.lsn);
     if (own.incarnation == 0 || own.incarnation != claimed.incarnation) return false;
     if (own.hash == 0) return claimed.lsn < tail();
     return claimed.hash == 0 || claimed.hash == own.hash;
+  }
+
+  std::vector<Position> run_ends() const override {
+    return run_ends_of(superblock_.contents(), head());
   }
 
   const Bytes& state() const override { return superblock_.durable_state(); }

@@ -87,6 +87,7 @@ class Store {
   virtual Position position(Lsn lsn) const = 0;
   // False for a point of another store, or of a future that this disk lost or truncated.
   virtual bool has_in_history(const Position& position) const = 0;
+  virtual std::vector<Position> run_ends() const = 0;  // As in store/run_ends.h.
   virtual const Bytes& state() const = 0;  // The newest durable one. Empty in a new store.
   // Replaces the state atomically. `done` runs once it, or a later one, is durable.
   virtual void save_state(Bytes state, Callback<> done) = 0;

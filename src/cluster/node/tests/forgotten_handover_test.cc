@@ -1,4 +1,6 @@
 // A handover that the standby never had: etcd forgets it, or a promotion ends it.
+#include "env/whole_file.h"
+#include "mirror/checked_file.h"
 #include "node/tests/handover_rig.h"
 #include "simulator/commands.h"
 
@@ -86,6 +88,67 @@ TEST(ForgottenHandover, AnEmptiedThirdDoesNotVoteForTheOldOwner) {
   for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
   EXPECT_FALSE(comes_to_serve(rig, "east-0"));
   expect_no_loss(rig, "east-1");
+}
+
+TEST(ForgottenHandover, NorDoesOneThatHasLostOnlyItsVotes) {
+  HandoverRig rig(1, kUnconfirmed);
+  ASSERT_OK(forget_a_decided_handover(rig));
+  ASSERT_OK(rig.machine("east-2").disk().remove("/data/owners"));
+  for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
+  EXPECT_FALSE(comes_to_serve(rig, "east-0"));
+  expect_no_loss(rig, "east-1");
+}
+
+// a-vote-outweighs-the-operator
+TEST(ForgottenHandover, AnOwnerThatVotedForItsHeirTakesNoOperatorsWord) {
+  HandoverRig rig(1, kUnconfirmed);
+  ASSERT_OK(rig.start());
+  const auto before = rig.etcd().snapshot();
+  const auto disk = rig.machine("east-0").disk().snapshot();
+  rig.at_the_swap([&] { rig.network().partition("east", "west"); });
+  ASSERT_OK(rig.order());
+  ASSERT_OK(rig.await_serving("east-1"));
+  cut_power(rig, "east");
+  rig.run_for(100ms);
+  rig.etcd().roll_back(before);
+  // Of the handover, the old owner keeps only its vote.
+  fake::Disk& own = rig.machine("east-0").disk();
+  rig.machine("east-0").restart();
+  const Bytes votes = mirror::read_file(own, "/data/owners", kMiB).value();
+  rig.hosts().restore("east-0", disk);
+  rig.machine("east-0").restart();
+  ASSERT_OK(env::replace_file(own, "/data/owners", votes));
+  rig.hosts().start("east-0");
+  rig.run_for(8s);
+  ASSERT_OK(rig.confirm("east", /*trusts_etcd=*/true));
+  EXPECT_FALSE(comes_to_serve(rig, "east-0"));
+  EXPECT_THAT(rig.status_on("east-0").value().problem(), HasSubstr("handed over to east-1"));
+}
+
+// an-emptied-disk-needs-a-vote
+TEST(ForgottenHandover, AnEmptiedOwnerOfAShardThatTheStandbyNeverSawDoesNotServe) {
+  simulator::Shape shape = kUnconfirmed;
+  shape.east_nodes = 4;
+  HandoverRig rig(1, shape);
+  const auto empty = rig.etcd().snapshot();
+  ASSERT_OK(rig.start());
+  for (const char* node : {"east-0", "east-1", "east-2"}) rig.network().partition(node, "west");
+  config::Config file = rig.config();
+  simulator::add_shard(file, shape, "s1").home = file.shards.at("s0").home;
+  rig.edit(file);
+  {
+    admin::Desk desk = rig.desk();
+    ASSERT_OK(rig.hosts().reload(desk));
+  }
+  ASSERT_OK(rig.await_serving("east-0", "s1"));
+  rig.run_for(5s);
+  cut_power(rig, "east");
+  rig.hosts().wipe("east-0");
+  rig.etcd().roll_back(empty);
+  rig.network().heal_all();
+  rig.hosts().start("east-0");
+  EXPECT_FALSE(rig.world().run_until([&] { return rig.serves("east-0", "s1"); }, 20s));
+  EXPECT_THAT(rig.status_on("east-0", "s1").value().problem(), HasSubstr("to vote"));
 }
 
 TEST(ForgottenHandover, OnlyOneOfTwoRivalsWins) {

@@ -80,6 +80,41 @@ TEST(HandoverInAnOutage, TakesNoLongerAndTheHeirSendsWhatTheStandbyLacks) {
   }
 }
 
+// an-heir-knows-its-owners-runs
+TEST(HandoverInAnOutage, AnHeirOfASiteThatWentBackOverwritesNothingAtTheStandby) {
+  Outage rig;
+  ASSERT_OK(rig.start());
+  const auto etcd = rig.etcd().snapshot();
+  std::map<std::string, fake::Disk::Snapshot> disks;
+  for (const std::string& node : rig.config().nodes_of("east")) {
+    disks.emplace(node, rig.machine(node).disk().snapshot());
+  }
+  rig.run_for(2s);
+  ASSERT_OK(rig.catch_up());
+  rig.network().partition("east", "west");
+  simulator::cut_power(rig, "east");
+  rig.etcd().roll_back(etcd);
+  for (const auto& [node, disk] : disks) rig.hosts().restore(node, disk);
+  rig.hosts().start_the_dead();
+  auto passes = [&](Nanos time) { rig.world().run_until([] { return false; }, time); };
+  passes(2s);
+  std::ignore = rig.confirm("east");  // The oracle knows of the writes that are gone.
+  ASSERT_TRUE(rig.world().run_until([&] { return rig.serves("east-0"); }, 30s));
+  const auto volume = rig.hosts().node("east-0")->open("s0.data").value();
+  for (int count = 0; count < 8; ++count) {
+    volume->write(0, Bytes(32 * kKiB, 'x'), true, [](const Status&) {});
+    passes(1s);
+  }
+  rig.machine("east-0").kill();
+  ASSERT_TRUE(rig.world().run_until([&] { return rig.serves("east-1"); }, 30s));
+  const std::uint64_t held = simulator::first_shard_of(rig, "west-0").journaled_bytes();
+  rig.network().heal_all();
+  passes(10s);
+  EXPECT_FALSE(rig.serves("east-1"));
+  EXPECT_THAT(rig.status_on("east-1").value().problem(), HasSubstr("standby"));
+  EXPECT_EQ(simulator::first_shard_of(rig, "west-0").journaled_bytes(), held);
+}
+
 TEST(HandoverInAnOutage, MovesThereAndBack) {
   Outage rig;
   ASSERT_OK(rig.start({}));

@@ -1,5 +1,8 @@
 // Whom an owner and an heir need, among a shard's three voters.
+#include "node/state.pb.h"
 #include "node/tests/handover_rig.h"
+#include "store/superblock.h"
+#include "wire/pack.h"
 
 namespace tidemark::node {
 namespace {
@@ -84,6 +87,17 @@ TEST(Voters, SoIsOneThatAReloadPutsInItsPlace) {
   EXPECT_OK(rig.await_serving("east-0", "s0", 10s));
 }
 
+Status take_back_to_before_votes(fake::Machine& machine) {
+  const std::string path = "/data/shards/s0/superblock";
+  store::SuperblockFile file(machine.disk().open(path, env::OpenMode::kExisting).value(), path);
+  store::pb::Superblock superblock = file.load().value();
+  auto state = wire::unpack<proto::ShardState>(superblock.state()).value();
+  state.set_format(1);
+  superblock.set_state(state.SerializeAsString());
+  TRY(file.write(superblock.SerializeAsString()));
+  return machine.disk().remove("/data/owners");
+}
+
 TEST(Voters, DisksFromBeforeThereWereVotesCountAtOnce) {
   HandoverRig rig;
   ASSERT_OK(rig.start());
@@ -92,8 +106,8 @@ TEST(Voters, DisksFromBeforeThereWereVotesCountAtOnce) {
   for (const char* node : {"east-1", "east-2"}) rig.hosts().stop(node);
   rig.run_for(6s);
   rig.etcd().restart_all();
-  for (const char* node : {"east-0", "east-2"}) {
-    ASSERT_OK(rig.machine(node).disk().remove("/data/owners"));
+  for (const char* node : {"east-0", "east-1"}) {
+    ASSERT_OK(take_back_to_before_votes(rig.machine(node)));
     rig.hosts().start(node);
   }
   EXPECT_OK(rig.await_serving("east-0", "s0", 10s));

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "restore/tests/rig.h"
+#include "simulator/tests/scenario.h"
 #include "wire/pack.h"
 
 namespace tidemark::restore {
@@ -22,6 +23,51 @@ Status replace_a_host(Rig& rig) {
   rig.lose_disk("east-3");
   rig.run_for(3s);
   return {};
+}
+
+// no-layout-from-an-old-disk
+TEST(OldHost, TakesNoVolumeAndNoSizeFromTheStandbysImage) {
+  Rig rig(1, Mirrors::kOff);
+  simulator::Cluster& cluster = rig.cluster();
+  ASSERT_OK(cluster.start());
+  ASSERT_OK(cluster.catch_up());
+  const std::string old = rig.hosts().replace_living_machine("east-3");
+  cluster.network().isolate(old);
+  cluster.world().etcd("east").faults().unreachable_from.insert(old);
+  rig.lose_disk("east-3");
+  rig.run_for(3s);
+  ASSERT_OK(rig.restore(true));
+  config::Config file = cluster.config();
+  file.shards.at("s3").volumes.back().size += 64 * kKiB;
+  file.shards.at("s3").volumes.push_back({"s3.more", 64 * kKiB, "s3"});
+  cluster.edit(file);
+  {
+    admin::Desk desk = cluster.desk();
+    ASSERT_OK(rig.hosts().reload(desk));
+  }
+  ASSERT_OK(rig.await_equal_sites());
+  const Contents served = rig.served().value();
+
+  int hellos = 0;
+  cluster.network().tap([&](const fake::Network::Route& route, env::Message& message) {
+    if (route.service != "ship/s3" || route.is_reply || !route.from.starts_with("east")) return;
+    const auto sent = wire::unpack<ship::proto::ToStandby>(message.head);
+    hellos += sent && sent->hello().layout().volumes_size() == 2 ? 1 : 0;
+  });
+  simulator::cut_power(cluster, "east");
+  cluster.network().rejoin(old);
+  rig.run_for(10s);
+  cluster.network().tap([](const auto&, auto&) {});
+  ASSERT_GT(hellos, 0);
+  cluster.machine(old).kill();
+  ASSERT_OK(cluster.promote("west"));
+  const auto promoted = [&](const std::string& volume) {
+    const std::string& home = cluster.config().shards.at("s3").home.at("west");
+    return rig.read(rig.hosts().node(home)->open(volume));
+  };
+  for (const char* volume : {"s3.data", "s3.more"}) {
+    EXPECT_TRUE(promoted(volume).value_or("") == served.at(volume)) << volume;
+  }
 }
 
 // revoke-the-old-run, others-may-object-to-etcd

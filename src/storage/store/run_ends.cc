@@ -1,0 +1,38 @@
+#include "store/run_ends.h"
+
+#include <algorithm>
+
+namespace tidemark::store {
+namespace {
+
+constexpr std::size_t kMostRuns = 64;
+
+}  // namespace
+
+Lsn unchecked_until(const pb::Superblock& superblock) {
+  return Lsn{superblock.has_unchecked_until() ? superblock.unchecked_until()
+                                              : superblock.grafted_at()};
+}
+
+std::vector<Position> run_ends_of(const pb::Superblock& superblock, Lsn head) {
+  const pb::Lineage& lineage = superblock.lineage();
+  const Lsn floor = unchecked_until(superblock);
+  std::vector<Position> ends;
+  Lsn end = head;
+  for (int run = lineage.incarnations_size() - 1; run >= 0 && ends.size() < kMostRuns; --run) {
+    ends.push_back({lineage.incarnations(run), end});
+    end = std::max(Lsn{lineage.first_lsns(run)}, floor);
+    if (end == floor) break;
+  }
+  ends.push_back({0, end});
+  return ends;
+}
+
+bool rules_out(std::span<const Position> ends, const Position& position) {
+  const auto run = std::ranges::find_if(
+      ends.rbegin(), ends.rend(), [&](const Position& end) { return position.lsn <= end.lsn; });
+  if (run == ends.rbegin()) return false;
+  return run == ends.rend() || run->incarnation != position.incarnation;
+}
+
+}  // namespace tidemark::store
