@@ -6,6 +6,7 @@
 #include "node/layouts.h"
 #include "ship/layout.h"
 #include "status/problem_code.h"
+#include "takeover/advice.h"
 #include "takeover/handover.h"
 #include "wire/members.h"
 

@@ -7,6 +7,7 @@
 //   more, or was judged old          | is compared, and what that overwrites is set aside
 //   nothing                          | begins as a new one
 //
+// Until a rejoin has ended, what it has is its image (node/last_image.h), unless it was judged old.
 // Until the state is stored, a restart repeats all of it.
 #pragma once
 

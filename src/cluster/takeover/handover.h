@@ -20,10 +20,6 @@ namespace tidemark::takeover {
 // An owner that has sealed for a move waits this long, and then serves again.
 inline constexpr Nanos kLongestMove = 8s;
 
-// The one bar whose end the leader can see without the owner.
-inline constexpr const char* kBarUntilRejoin =
-    "the other site has not rejoined since the promotion";
-
 // Only what an heir must know of the volumes. Their past and their lives are left out.
 mirror::proto::HeirTerms sums_for_heir(const ship::proto::Layout& layout);
 
@@ -37,6 +33,7 @@ struct Estate {
   ship::VolumeSizes configured;
   bool is_standby_past_it = false;
   bool may_standby_have_it_soon = false;
+  bool has_rejoined = true;  // The other site, since a promotion.
 };
 
 // These give the empty text if there is no such reason.

@@ -14,7 +14,7 @@ class StandIn {
     ship::Terms terms;
     std::vector<std::string> standby_nodes;
     std::vector<std::string> peers;  // That keep its notes.
-    std::string local_copy;          // Empty if it has none, or if that is the standby.
+    std::string local_copy;          // Empty if it has none. It may be the standby too.
     std::string owner;
     std::set<std::string> companions;  // As in group/companions.h, if it has a local copy.
     std::string third_voter;           // Likewise.
@@ -38,6 +38,7 @@ class StandIn {
   const env::Clock& clock_;
   Nanos began_at_ = clock_.steady();
   std::string local_copy_;
+  bool has_rejoined_ = true;  // Or else the local copy is the standby.
   ship::VolumeSizes volumes_;
   Lsn end_;
   SealWatch watch_;

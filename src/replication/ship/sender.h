@@ -17,6 +17,7 @@ namespace tidemark::ship {
 struct SenderStatus {
   bool is_connected = false;
   bool is_standby_full = false;
+  bool is_standby_sick = false;
   bool is_by_reference = false;
   bool standby_lacks_image = false;  // As it last said.
   bool is_outsider = false;          // Commits do not wait for this shard.

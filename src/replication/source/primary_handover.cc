@@ -2,6 +2,7 @@
 #include "base/rules.h"
 #include "source/primary.h"
 #include "status/problem_code.h"
+#include "takeover/advice.h"
 
 namespace tidemark::source {
 namespace {
