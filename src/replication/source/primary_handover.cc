@@ -3,6 +3,7 @@
 #include "group/config_keeper.h"
 #include "source/primary.h"
 #include "status/problem_code.h"
+#include "takeover/advice.h"
 
 namespace tidemark::source {
 namespace {
