@@ -50,7 +50,7 @@ TEST(OldHost, TakesNoVolumeAndNoSizeFromTheStandbysImage) {
 
   int hellos = 0;
   cluster.network().tap([&](const fake::Network::Route& route, env::Message& message) {
-    if (route.service != "ship/s3" || route.is_reply || !route.from.starts_with("east")) return;
+    if (route.service != "ship/s3" || route.is_reply || route.from.starts_with("west")) return;
     const auto sent = wire::unpack<ship::proto::ToStandby>(message.head);
     hellos += sent && sent->hello().layout().volumes_size() == 2 ? 1 : 0;
   });
