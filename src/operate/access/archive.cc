@@ -101,7 +101,8 @@ void Archive::write() {
         }
         return written;
       },
-      [this, hash = decrees_.hash(), waiting = std::exchange(waiting_, {})](Written written) mutable {
+      [this, hash = decrees_.hash(),
+       waiting = std::exchange(waiting_, {})](Written written) mutable {
         if (written.decrees) stored_hash_ = hash;
         if (!written.decrees || !written.failed_days.empty()) retry_->set(kRetryPause);
         unstored_days_.merge(written.failed_days);

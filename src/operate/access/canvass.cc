@@ -22,7 +22,8 @@ Canvass::Canvass(env::Loop& loop, env::Network& network, const std::vector<std::
       note(node, std::move(*reply));
     };
     auto on_close = [this, node](const Error& error) { note(node, std::unexpected(error)); };
-    awaited_[node] = network.connect(node, kService, {.silence_limit = 10s}, {on_message, on_close});
+    awaited_[node] =
+        network.connect(node, kService, {.silence_limit = 10s}, {on_message, on_close});
     awaited_[node]->send(wire::pack(request));
   }
   timer_->set(nodes.empty() ? 0ns : terms.patience);

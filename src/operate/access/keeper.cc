@@ -130,7 +130,8 @@ proto::Gossip Keeper::answer(const proto::Gossip& theirs, const std::string& fro
   }
   for (const auto& [number, day] : log_.days()) {
     const auto same = has.days().find(number);
-    if (number < has.first_day() || (same != has.days().end() && same->second == day.hash)) continue;
+    if (number < has.first_day() || (same != has.days().end() && same->second == day.hash))
+      continue;
     for (const auto& [id, entry] : day.entries) *ours.add_entries() = entry;
   }
   return ours;

@@ -24,7 +24,7 @@ class OrderLog {
     std::size_t of_a_key_in_a_day = 500;
   };
   struct Day {
-    std::map<std::uint64_t, proto::Entry> entries;                    // By id.
+    std::map<std::uint64_t, proto::Entry> entries;                             // By id.
     std::map<Bytes, std::set<std::pair<std::int64_t, std::uint64_t>>> by_key;  // Time and id.
     std::uint64_t hash = 0;
   };

@@ -98,10 +98,10 @@ class RelayedEtcd final : public env::Etcd {
   void dial_all() {
     for (const std::string& node : config_.nodes_of(site_)) {
       if (lines_.contains(node)) continue;
-      lines_[node] = network_.connect(
-          node, kEtcdService, {},
-          {[this, node](const env::Message& message) { on_answer(node, message); },
-           [this, node](const Error& error) { on_close(node, error); }});
+      lines_[node] =
+          network_.connect(node, kEtcdService, {},
+                           {[this, node](const env::Message& message) { on_answer(node, message); },
+                            [this, node](const Error& error) { on_close(node, error); }});
       lines_[node]->send(wire::pack(call_of(Call::NONE, "")));
     }
   }

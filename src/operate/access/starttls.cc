@@ -19,7 +19,9 @@ constexpr std::size_t kOptionHeaderBytes = 16;
 constexpr std::size_t kSliceBytes = 256 * kKiB;
 constexpr int kLastRepliesMs = 10'000;  // For the client to take, once its session has ended.
 
-std::unexpected<Error> gone() { return std::unexpected(Error{"the client has left", ECONNABORTED}); }
+std::unexpected<Error> gone() {
+  return std::unexpected(Error{"the client has left", ECONNABORTED});
+}
 
 bool would_wait(ssize_t count) { return count < 0 && (errno == EAGAIN || errno == EINTR); }
 
@@ -128,7 +130,8 @@ Status TlsClient::await_starttls() {
       return send(socket_, nbd::Packed(nbd::kOptionReplyMagic, option, type, size) + text);
     };
     if (option == Option::kExportName) return fail("it asks for an export without TLS");
-    if (option == Option::kAbort) return reply(OptionReply::kAck).and_then([] { return Status(gone()); });
+    if (option == Option::kAbort)
+      return reply(OptionReply::kAck).and_then([] { return Status(gone()); });
     if (option == Option::kStartTls && length == 0) return reply(OptionReply::kAck);
     TRY(option == Option::kStartTls
             ? reply(OptionReply::kInvalid, "this option takes no data")

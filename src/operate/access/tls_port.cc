@@ -159,7 +159,8 @@ class Port final : public TlsPort {
   void admit(Place place, const pki::Subject& key, const os::Descriptor& inner) {
     auto pass = check_may_use_nbd(key).and_then(
         [&] { return means_.gate.let_in(key, place->socket->get()); });
-    if (pass && std::cmp_greater_equal(std::ranges::count(clients_, key.name, &Client::key), kMostOfAKey)) {
+    if (pass &&
+        std::cmp_greater_equal(std::ranges::count(clients_, key.name, &Client::key), kMostOfAKey)) {
       pass = fail("this key has {} connections, which is the most", kMostOfAKey);
     }
     if (pass) place->key = key.name;
@@ -168,8 +169,8 @@ class Port final : public TlsPort {
     }
     const int socket = ::fcntl(inner.get(), F_DUPFD_CLOEXEC, 0);
     if (socket < 0) return warn(place->host, "no descriptor is free");
-    means_.server.adopt(socket,
-                        std::make_shared<KeyTunnel>(place->socket, means_.catalog, std::move(pass)));
+    means_.server.adopt(
+        socket, std::make_shared<KeyTunnel>(place->socket, means_.catalog, std::move(pass)));
   }
 
   void warn(const std::string& host, const std::string& why) {

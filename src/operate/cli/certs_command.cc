@@ -72,7 +72,8 @@ Status check_revocable(const Session& session, const Invocation& invocation,
   for (const auto& [site_name, site] : session.config().sites) {
     for (std::size_t member = 0; member < site.etcd.size(); ++member) {
       if (setup::etcd_member_name(site, member) != name) continue;
-      return fail("only etcd takes the key of {}, and etcd revokes none: replace the authority", name);
+      return fail("only etcd takes the key of {}, and etcd revokes none: replace the authority",
+                  name);
     }
   }
   return {};
@@ -93,7 +94,9 @@ Status revoke(const Invocation& invocation, const std::string& name) {
   fmt::print("Every key that was made for {} until now is revoked.\n", name);
   const bool is_node = session.config().nodes.contains(name);
   if (is_node) {
-    fmt::print("That node is cut off until it has one from `tidemark certs issue {} --role node`.\n", name);
+    fmt::print(
+        "That node is cut off until it has one from `tidemark certs issue {} --role node`.\n",
+        name);
   }
   auto knows = [](const auto& entry) { return entry.second.knows_the_key(); };
   if (is_node || name == "operator") {

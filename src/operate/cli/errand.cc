@@ -32,9 +32,9 @@ Errand& errand() {
 }
 
 bool only_reads(const std::string& command) {
-  static const std::set<std::string> kCommands{
-      "status",        "exports",          "config",       "log",
-      "snapshot list", "snapshot exports", "drill status", "drill exports"};
+  static const std::set<std::string> kCommands{"status",       "exports",       "config",
+                                               "log",          "snapshot list", "snapshot exports",
+                                               "drill status", "drill exports"};
   return kCommands.contains(command);
 }
 

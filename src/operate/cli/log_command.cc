@@ -23,7 +23,8 @@ struct LogOptions {
 
 // What a caller wrote must not move the reader's cursor, or pass for a line of its own.
 std::string printable(std::string text) {
-  std::ranges::replace_if(text, [](unsigned char c) { return c < ' ' || c > '~'; }, '?');
+  std::ranges::replace_if(
+      text, [](unsigned char c) { return c < ' ' || c > '~'; }, '?');
   return text;
 }
 
@@ -46,8 +47,9 @@ Result<access::Canvass::Answers> ask_a_few(Session& session, Nanos since) {
 
 void show(const Entry& entry) {
   const std::string time = inspect::format_moment(entry.unix_ms() * 1ms);
-  const std::string outcome =
-      !entry.outcome().empty() ? entry.outcome() : entry.is_visit() ? "let-in" : "unknown";
+  const std::string outcome = !entry.outcome().empty() ? entry.outcome()
+                              : entry.is_visit()       ? "let-in"
+                                                       : "unknown";
   report().push_back({{"time", time},
                       {"key", entry.key()},
                       {"role", entry.role()},
@@ -57,9 +59,9 @@ void show(const Entry& entry) {
                       {"outcome", outcome},
                       {"error", or_null(entry.error())}});
   if (speaks_json()) return;
-  fmt::print("{}\n", printable(fmt::format(
-                         "{} {} ({}) from {}: {} => {}{}{}", time, entry.key(), entry.role(), entry.host(),
-                         entry.words(), outcome, entry.error().empty() ? "" : ": ", entry.error())));
+  fmt::print("{}\n", printable(fmt::format("{} {} ({}) from {}: {} => {}{}{}", time, entry.key(),
+                                           entry.role(), entry.host(), entry.words(), outcome,
+                                           entry.error().empty() ? "" : ": ", entry.error())));
 }
 
 Status print_log(const Invocation& invocation, const LogOptions& options) {

@@ -200,9 +200,11 @@ Status list_exports(Session& session, SiteSnapshots& site, const SnapshotOptions
 
 Status remove(Session& session, SiteSnapshots& site, const SnapshotOptions& options) {
   if (options.key.role == pki::Role::kBackup) {  // The nodes would only pass it over.
-    const auto found = session.await<SnapshotList>([&](auto done) { site.list(done); }).find(options.name);
+    const auto found =
+        session.await<SnapshotList>([&](auto done) { site.list(done); }).find(options.name);
     if (found && found->about.made_by() != options.key.name) {
-      return fail("a backup key ends only its own snapshots, and another has made {}", options.name);
+      return fail("a backup key ends only its own snapshots, and another has made {}",
+                  options.name);
     }
   }
   const auto before = session.await<Result<SnapshotList>>(
@@ -230,8 +232,8 @@ void add_snapshot_commands(CLI::App& app) {
     auto run = [=](const Invocation& invocation) -> Status {
       const auto session = Session::open(invocation);
       TRY(session);
-      options->key =
-          pki::subject_in((*session)->config().tls_dir, invocation.identity).value_or(pki::Subject());
+      options->key = pki::subject_in((*session)->config().tls_dir, invocation.identity)
+                         .value_or(pki::Subject());
       SiteSnapshots site((*session)->env(), (*session)->config(), invocation.site);
       return act(**session, site, *options);
     };

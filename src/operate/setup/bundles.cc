@@ -45,7 +45,8 @@ Result<std::vector<Holder>> holders_of(const config::Config& config, const fs::p
   for (const auto& [name, node] : config.nodes) {
     const std::string& host = node.address.host;
     std::vector hosts{host};
-    const std::string other = config::as_reached(node.nbds_address.value_or(node.address), node).host;
+    const std::string other =
+        config::as_reached(node.nbds_address.value_or(node.address), node).host;
     if (other != host) hosts.push_back(other);
     holders.push_back({{config.group, name, pki::Role::kNode, hosts, birth_of(name, config)},
                        node.site,
@@ -137,7 +138,8 @@ Status add_to_bundle(const Holder& holder, const config::Config& config, const f
     TRY(copy_into(holder.bundle / "tls", dir / "tls" / pki::kMarksSecret));
   }
   if (holder.subject.role == pki::Role::kOperator) {
-    for (const fs::path& folder : {dir, holder.bundle}) TRY(write_nbd_certificates(folder / "tls", name));
+    for (const fs::path& folder : {dir, holder.bundle})
+      TRY(write_nbd_certificates(folder / "tls", name));
   }
   if (holder.etcd_settings.empty())
     return with_config ? copy_into(holder.bundle, dir / kConfig) : Status{};
@@ -281,8 +283,10 @@ Result<std::string> issue_key(const std::string& dir, const std::string& name, p
     return fail("the key of {} has the role {}: take another name", name,
                 pki::role_name(known->subject.role));
   }
-  if (!is_known && role == pki::Role::kNode) return fail("{}/{} has no node {}", dir, kConfig, name);
-  Holder holder = is_known ? *known : Holder{{config->group, name, role}, "", fs::path(dir) / "keys" / name};
+  if (!is_known && role == pki::Role::kNode)
+    return fail("{}/{} has no node {}", dir, kConfig, name);
+  Holder holder =
+      is_known ? *known : Holder{{config->group, name, role}, "", fs::path(dir) / "keys" / name};
   if (role != pki::Role::kNode) holder.issuer = kNamedKeys;
   holder.subject.born_unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   TRY(certify_new_key(*config, holder, life));

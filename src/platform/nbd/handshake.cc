@@ -30,7 +30,10 @@ std::string context_of(const Bitmap& bitmap) {
 }  // namespace
 
 Handshake::Handshake(Catalog& catalog, Outbox& outbox, bool shares_writes, bool is_under_tls)
-    : catalog_(catalog), outbox_(outbox), shares_writes_(shares_writes), is_under_tls_(is_under_tls) {
+    : catalog_(catalog),
+      outbox_(outbox),
+      shares_writes_(shares_writes),
+      is_under_tls_(is_under_tls) {
   outbox_.append(
       Packed(kGreetingMagic, kOptionMagic, std::uint16_t{kFixedNewstyle | kNoZeroes}).view());
 }

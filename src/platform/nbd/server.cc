@@ -59,7 +59,8 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
  public:
   // `on_closed` is given the reason, or nothing if the client left or the node asked for it.
   Connection(env::Poller& loop, Rota& rota, env::Crew& senders, Socket socket, bool is_tcp,
-             Catalog& catalog, std::shared_ptr<Tunnel> tunnel, std::shared_ptr<Commons> commons, Callback<const Status&> on_closed)
+             Catalog& catalog, std::shared_ptr<Tunnel> tunnel, std::shared_ptr<Commons> commons,
+             Callback<const Status&> on_closed)
       : loop_(loop),
         rota_(rota),
         senders_(senders),
@@ -68,7 +69,8 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
         is_tcp_(is_tcp),
         program_(is_tcp ? std::nullopt : std::optional(program_at(socket_))),
         tunnel_(std::move(tunnel)),
-        session_(std::make_shared<Session>(*this, tunnel_ ? *tunnel_ : catalog, std::move(commons))),
+        session_(
+            std::make_shared<Session>(*this, tunnel_ ? *tunnel_ : catalog, std::move(commons))),
         on_closed_(std::move(on_closed)) {
     error_code ignored;
     if (is_tcp) {

@@ -54,7 +54,8 @@ Session::Session(Link& link, Catalog& catalog, std::shared_ptr<Commons> commons)
       commons_(std::move(commons)),
       account_(commons_->budget, [this] { link_->wake(); }),
       inbox_(commons_->scratch),
-      handshake_(std::in_place, catalog, outbox_, link.program().has_value(), link.is_under_tls()) {}
+      handshake_(std::in_place, catalog, outbox_, link.program().has_value(), link.is_under_tls()) {
+}
 
 Status Session::received(std::size_t count) {
   inbox_.add(count);

@@ -113,7 +113,9 @@ Status Connection::check_peer() {
     return fail("the certificate is that of '{}', not '{}'", name, *dialled_);
   }
   using enum env::Peer::Guest;
-  const auto guest = role == pki::Role::kViewer ? kViewer : role == pki::Role::kBackup ? kBackup : kNo;
+  const auto guest = role == pki::Role::kViewer   ? kViewer
+                     : role == pki::Role::kBackup ? kBackup
+                                                  : kNo;
   if (guest != kNo && transport_.config->nodes.contains(name)) {
     return fail("the {} key of '{}' has a node's name: issue another", pki::role_name(role), name);
   }

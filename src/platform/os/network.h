@@ -18,12 +18,9 @@ struct NetworkLimits {
 
 // Listens if `identity` is a node of `config`. The references must outlive the network.
 // A caller of a service that is not offered is told `excuse`, unless that is empty at the time.
-Result<std::unique_ptr<env::Network>> make_network(const config::Config& config,
-                                                   const std::string& identity,
-                                                   const env::Clock& clock, Reactor& reactor,
-                                                   NetworkLimits limits = {},
-                                                   Introducer* introducer = nullptr,
-                                                   const std::string* excuse = nullptr,
-                                                   Gate* gate = nullptr);
+Result<std::unique_ptr<env::Network>> make_network(
+    const config::Config& config, const std::string& identity, const env::Clock& clock,
+    Reactor& reactor, NetworkLimits limits = {}, Introducer* introducer = nullptr,
+    const std::string* excuse = nullptr, Gate* gate = nullptr);
 
 }  // namespace tidemark::os

@@ -1,5 +1,6 @@
 // The id of a snapshot that a backup key makes begins with a hash of the key's name. Copies and
-// commands take all that has one id for one snapshot, so that key must not be able to use another's.
+// commands take all that has one id for one snapshot, so that key must not be able to use
+// another's.
 #pragma once
 
 #include <xxhash.h>

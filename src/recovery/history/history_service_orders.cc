@@ -50,8 +50,8 @@ void HistoryService::on_request(wire::CallerId id, const proto::Request& request
 Status HistoryService::obey(wire::CallerId id, const proto::Request& asked, Bytes body) {
   TRY(wire::check_format("the command's protocol", asked.version(), undo::kVersion));
   const env::Peer& peer = service_.peer(id);
-  const bool is_backup =
-      peer.guest == env::Peer::Guest::kBackup && asked.order_case() != proto::Request::ORDER_NOT_SET;
+  const bool is_backup = peer.guest == env::Peer::Guest::kBackup &&
+                         asked.order_case() != proto::Request::ORDER_NOT_SET;
   const auto narrowed = is_backup ? narrow_for_backup(asked, peer.name, *shelf_) : proto::Request();
   TRY(narrowed);
   const proto::Request& request = is_backup ? *narrowed : asked;

@@ -79,9 +79,8 @@ TEST_P(Group, AConfirmedRevocationAndTheLogOutlastPowerCutsAndAnOutage) {
   world_.network().partition("east", "west");
   proto::Errand errand;
   errand.set_words("certs revoke bob");
-  members_.at("east-1").gate.note({{.name = "alice", .role = pki::Role::kOperator},
-                                   "192.0.2.1",
-                                   errand.SerializeAsString()});
+  members_.at("east-1").gate.note(
+      {{.name = "alice", .role = pki::Role::kOperator}, "192.0.2.1", errand.SerializeAsString()});
   ASSERT_EQ(revoke(alice_, "bob", "east-1").replies.size(), 1);
   for (int round = 0; round < 30; ++round) {
     const std::string name = fmt::format("east-{}", round == 0 ? 1 : world_.random().below(5));
@@ -107,7 +106,8 @@ TEST_P(Group, AStartingNodeKeepsNamedKeysOutUntilItHasAsked) {
   start("west-2");
   os::Gate& gate = members_.at("west-2").gate;
   auto lets_in = [&](const std::string& name) {
-    return gate.let_in({.name = name, .role = pki::Role::kViewer, .born_unix_ms = 1}, -1).has_value();
+    return gate.let_in({.name = name, .role = pki::Role::kViewer, .born_unix_ms = 1}, -1)
+        .has_value();
   };
   EXPECT_TRUE(world_.run_until([&] { return lets_in("carol") || lets_in("bob"); }, 1s));
   EXPECT_FALSE(lets_in("bob"));
