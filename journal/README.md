@@ -35,6 +35,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Drills, verify and history](decisions/history.md)
 - [A surge waits at the sources, oldest first](decisions/horizon.md)
 - [JSON and exit codes](decisions/json.md)
+- [Keys have names and roles, and nodes spread revocations and the log among themselves](decisions/keys-and-roles.md)
 - [The lab's network](decisions/lab-link.md)
 - [The layout of the tree](decisions/layout.md)
 - [The lease: an old owner answers nothing](decisions/lease.md)

@@ -1,6 +1,7 @@
 """Keys with names and roles: what each may do, how one is revoked, and what the log says."""
 
 import json
+import re
 import shutil
 from pathlib import Path
 
@@ -83,6 +84,7 @@ def test_each_command_with_each_role_a_revoked_key_and_another_groups(group):
                 done = with_key(bundle, line.format(key=key))
                 # A warning, as of a slow machine, is an answer too.
                 works = done.returncode == 0 or done.stdout.startswith("WARNING")
+                works &= not re.search("is revoked|TLS: ", done.stderr)  # No node has answered.
                 assert works == (key in roles), (line, key, done.stdout, done.stderr)
                 return True
             is_a_look = roles == EVERYONE and key in roles
@@ -149,14 +151,15 @@ def test_a_revoked_node_is_cut_off_until_it_has_a_new_key(group):
     shutil.copytree(group.etc(node), old)
     group.tidemark("certs", "revoke", node, site="west")
     assert refuses(old, "east") and refuses(old, "west")
+    wait_until(lambda: "its key is revoked" in str(group.status("west")["problems"]), "a report")
     group.connect("east", "db000.log").pwrite(b"later" * 100, 0)
     group.wait_until_replicated()
 
     run(BIN / "tidemark", "certs", "issue", node, dir=group.dir, role="node")
     run(BIN / "tidemark", "certs", "renew", dir=group.dir)
     group.copy_bundles_out()
-    wait_until(lambda: all(copy["is_in_step"] and copy["is_connected"]
-                           for copy in group.shards("west")), "every copy")
+    wait_until(lambda: (now := group.status("west"))["survives_one_loss"] and not now["problems"],
+               "every copy")
     assert refuses(old, "east") and refuses(old, "west")
 
 

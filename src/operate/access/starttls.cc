@@ -130,8 +130,10 @@ Status TlsClient::await_starttls() {
       return send(socket_, nbd::Packed(nbd::kOptionReplyMagic, option, type, size) + text);
     };
     if (option == Option::kExportName) return fail("it asks for an export without TLS");
-    if (option == Option::kAbort)
-      return reply(OptionReply::kAck).and_then([] { return Status(gone()); });
+    if (option == Option::kAbort) {
+      TRY(reply(OptionReply::kAck));
+      return gone();
+    }
     if (option == Option::kStartTls && length == 0) return reply(OptionReply::kAck);
     TRY(option == Option::kStartTls
             ? reply(OptionReply::kInvalid, "this option takes no data")

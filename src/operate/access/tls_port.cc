@@ -157,8 +157,8 @@ class Port final : public TlsPort {
   }
 
   void admit(Place place, const pki::Subject& key, const os::Descriptor& inner) {
-    auto pass = check_may_use_nbd(key).and_then(
-        [&] { return means_.gate.let_in(key, place->socket->get()); });
+    const Status may = check_may_use_nbd(key);
+    auto pass = may ? means_.gate.let_in(key, place->socket->get()) : std::unexpected(may.error());
     if (pass &&
         std::cmp_greater_equal(std::ranges::count(clients_, key.name, &Client::key), kMostOfAKey)) {
       pass = fail("this key has {} connections, which is the most", kMostOfAKey);

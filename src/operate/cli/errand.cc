@@ -116,9 +116,7 @@ std::string named_key_or(const std::string& identity, const std::string& tls_dir
   }
   std::ranges::sort(files);
   for (const std::filesystem::path file : files) {
-    if (file.extension() != ".key") continue;
-    const auto key = pki::subject_in(tls_dir, file.stem());
-    if (key && pki::is_named(*key)) return file.stem();
+    if (file.extension() == ".key" && pki::is_named_in(tls_dir, file.stem())) return file.stem();
   }
   return identity;
 }

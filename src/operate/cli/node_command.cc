@@ -22,6 +22,7 @@
 #include "os/cores.h"
 #include "os/folder_lock.h"
 #include "os/held_disk.h"
+#include "pki/named_key.h"
 #include "setup/devices.h"
 #include "setup/own_journals.h"
 #include "setup/reserve.h"
@@ -29,6 +30,7 @@
 #include "setup/service.h"
 #include "setup/stamp.h"
 #include "setup/xfs_room.h"
+#include "status/revoked.h"
 #include "undo/protocol.h"
 
 namespace tidemark::cli {
@@ -73,6 +75,13 @@ std::string why_idle(const node::Host& host) {
   if (host.has_node()) return "";
   const std::string& problem = host.keeper().problem();
   return problem.empty() ? "waits for the group's config: see its log" : problem;
+}
+
+bool is_revoked(const access::Keeper& keeper, const os::Gate& gate, const config::Config& config,
+                const std::string& node) {
+  if (!keeper.decrees().all().contains({access::proto::Decree::REVOCATION, node})) return false;
+  const auto key = pki::subject_in(config.tls_dir, node);
+  return key && !gate.check(*key);
 }
 
 Status run_node(const NodeOptions& options) {
@@ -120,6 +129,7 @@ Status run_node(const NodeOptions& options) {
   setup::Sentry sentry(session.config(), self.name);
   setup::Reserve reserve(world, self.data_dir);
   bandwidth::CapKeeper etcd(world, self.site, self.data_dir);
+  bool has_lost_its_key = false;
   std::optional<node::Host> host;
   ClientLog clients(log);
   std::unique_ptr<monitor::Watch> watch;
@@ -154,6 +164,7 @@ Status run_node(const NodeOptions& options) {
                            reserve.add_to_space_wanted(status);
                            admin::proto::Fitness& fitness = *status.mutable_fitness();
                            sentry.describe(fitness);
+                           if (has_lost_its_key) fitness.set_certificate_problem(status::kKeyIsRevoked);
                            fitness.set_version(TIDEMARK_VERSION);
                            fitness.set_has_no_room_to_promote(reserve.is_missing());
                            if (host->has_node() && is_standby(host->node(), self.site)) {
@@ -186,6 +197,7 @@ Status run_node(const NodeOptions& options) {
     if (!end_on_failure(disk.check_in_place())) return;
     clients.follow(**server);
     heap.tend(clients);
+    has_lost_its_key = is_revoked(keeper, runtime.gate(), session.config(), self.name);
     runtime.set_excuse(why_idle(*host));
     if (host->has_node()) {
       const site::Membership* membership = host->node().membership();

@@ -100,9 +100,9 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
   TRY(runtime);
   session->runtime_ = std::move(*runtime);
   carry_errand(session->runtime_->gate());
-  const auto key = pki::subject_in(session->config_.tls_dir, identity);
+  const bool is_named = pki::is_named_in(session->config_.tls_dir, identity);
   for (const auto& [name, unused] : session->config_.sites) {
-    if (key && pki::is_named(*key)) {
+    if (is_named) {
       session->etcds_[name] = access::relay_etcd(
           session->runtime_->loop(), session->runtime_->network(), session->config_, name);
       continue;

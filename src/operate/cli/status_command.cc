@@ -50,9 +50,7 @@ status::Outlook outlook_as(const std::string& identity, const Session& session,
   // The session has loaded it.
   const auto left = os::TlsIdentity::load(session.config().tls_dir, identity).value().time_left();
   status::Fitness own = status::fitness_of_certificate(identity, left);
-  if (pki::subject_in(session.config().tls_dir, identity)
-          .transform(pki::is_named)
-          .value_or(false)) {
+  if (pki::is_named_in(session.config().tls_dir, identity)) {
     for (status::Problem& problem : own.problems) {
       absl::StrReplaceAll({{status::kRenewalAdvice, kIssueAdvice}}, &problem.text);
     }

@@ -36,8 +36,7 @@ Status check_network(config::Config& config, const std::string& identity, Report
   TRY(created);
   os::Runtime& runtime = **created;
   spdlog::logger silent(identity);
-  const bool is_named =
-      pki::subject_in(config.tls_dir, identity).transform(pki::is_named).value_or(false);
+  const bool is_named = pki::is_named_in(config.tls_dir, identity);
   std::set<std::string> clusters;
   std::vector<Visit> visits;
 

@@ -10,4 +10,9 @@ Result<Subject> subject_in(const std::string& dir, const std::string& name) {
   return read_subject(*certificates->front());
 }
 
+bool is_named_in(const std::string& dir, const std::string& name) {
+  const auto key = subject_in(dir, name);
+  return key && is_named(*key);
+}
+
 }  // namespace tidemark::pki

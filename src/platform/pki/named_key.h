@@ -14,5 +14,6 @@ inline bool is_named(const Subject& key) {
 
 // Reads NAME.crt in `dir`, and verifies nothing.
 Result<Subject> subject_in(const std::string& dir, const std::string& name);
+bool is_named_in(const std::string& dir, const std::string& name);  // The same.
 
 }  // namespace tidemark::pki
