@@ -3,6 +3,8 @@
 import json
 import re
 import shutil
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -34,10 +36,10 @@ COMMANDS = {
     "certs revoke nobody --site east": OPERATOR,
 }
 # With an operator's key, these would only show a plan, or find nothing to do.
-PLANS = ["promote --site west", "switchover --site west", "rejoin --site east", "confirm --site east",
-         "detach --site west", "attach --site east", "restore --site east", "salvage --site east",
-         "move east-0 --site east", "rollback db000 --to kept --site east",
-         "restore-backup . --site east"]
+PLANS = ["promote --site west", "rejoin --site east", "confirm --site east", "detach --site west",
+         "attach --site east", "restore --site east", "salvage --site east",
+         "rollback db000 --to kept --site east", "restore-backup . --site east"]
+MOVES = ["switchover --site west", "move east-0 --site east"]
 
 
 def issue(folder: Path, name: str, role: str) -> Path:
@@ -78,24 +80,30 @@ def test_each_command_with_each_role_a_revoked_key_and_another_groups(group):
     group.tidemark("snapshot", "create", "kept", site="west")
     group.tidemark("certs", "revoke", "leaver", site="east")
 
-    for line, roles in COMMANDS.items():
-        for key, bundle in keys.items():
-            def as_the_table_says() -> bool:
-                done = with_key(bundle, line.format(key=key))
-                # A warning, as of a slow machine, is an answer too.
-                works = done.returncode == 0 or done.stdout.startswith("WARNING")
-                works &= not re.search("is revoked|TLS: ", done.stderr)  # No node has answered.
-                assert works == (key in roles), (line, key, done.stdout, done.stderr)
-                return True
-            is_a_look = roles == EVERYONE and key in roles
-            wait_until(as_the_table_says, line) if is_a_look else as_the_table_says()
+    def check(line: str, key: str, may: bool) -> bool:
+        done = with_key(keys[key], line.format(key=key))
+        # A warning, as of a slow machine, is an answer too.
+        works = done.returncode == 0 or done.stdout.startswith("WARNING")
+        works &= not re.search("is revoked|TLS: ", done.stderr)  # No node has answered.
+        assert works == may, (line, key, done.stdout, done.stderr)
+        return True
+
+    promotions = ["promote --yes --site west", "promote --yes --without-etcd --site west"]
+    with ThreadPoolExecutor(16) as pool:  # These wait for nodes that might yet let them in.
+        refusals = [pool.submit(check, line, key, False) for key in ("revoked", "foreign")
+                    for line in [*promotions, *COMMANDS, *PLANS, *MOVES]]
+        for line, roles in COMMANDS.items():
+            for key in sorted(EVERYONE):
+                if roles == EVERYONE:
+                    wait_until(partial(check, line, key, True), line)
+                else:
+                    check(line, key, key in roles)
+        assert all(refusal.result() for refusal in refusals)
     for line in PLANS:
         assert "has the role" not in with_key(keys["operator"], line).stderr
+    for line in *promotions, *PLANS, *MOVES:
         for key in "backup", "viewer":
             assert f"has the role {key}" in with_key(keys[key], line).stderr, line
-    for line in "promote --yes --site west", "promote --yes --without-etcd --site west":
-        for key in "backup", "viewer", "revoked", "foreign":
-            assert with_key(keys[key], line).returncode == 1
     assert "only its own" in with_key(keys["backup"], "snapshot delete kept --site west").stderr
     assert group.status("west")["epoch"] == 1
     assert group.tidemark("snapshot", "list", site="west").stdout.startswith("kept ")
@@ -143,23 +151,32 @@ def test_a_revocation_outlasts_an_outage_empty_disks_and_an_empty_etcd(lab):
     with_key(issue(lab.dir, "leaver", "viewer"), "config --site east", check=True)
 
 
-def test_a_revoked_node_is_cut_off_until_it_has_a_new_key(group):
+def test_a_revoked_node_stops_until_it_has_a_new_key(group):
     group.init(log_size="1MiB", data_size="1MiB")
     group.start()
-    node = group.status("west")["leader"]
+    node = group.status("east")["leader"]
+    wait_until(lambda: all(one["can_hand_over"] for one in group.status("east")["shards"].values()),
+               "local copies")
+    for database in range(3):
+        group.connect("east", f"db00{database}.log").pwrite(b"early" * 100, 0)
     old = group.scratch / "stolen"
     shutil.copytree(group.etc(node), old)
     group.tidemark("certs", "revoke", node, site="west")
     assert refuses(old, "east") and refuses(old, "west")
-    wait_until(lambda: "its key is revoked" in str(group.status("west")["problems"]), "a report")
-    group.connect("east", "db000.log").pwrite(b"later" * 100, 0)
-    group.wait_until_replicated()
+    assert group.processes[node].wait(60) == 1
+    group.start_node(node)
+    assert group.processes[node].wait(60) == 1
+    assert f"the key of {node} is revoked" in (group.scratch / f"{node}.log").read_text()
+    wait_until(lambda: group.status("east")["serving"], "its shard to be handed over")
+    for database in range(3):
+        assert group.connect("east", f"db00{database}.log").pread(500, 0) == b"early" * 100
 
     run(BIN / "tidemark", "certs", "issue", node, dir=group.dir, role="node")
     run(BIN / "tidemark", "certs", "renew", dir=group.dir)
     group.copy_bundles_out()
-    wait_until(lambda: (now := group.status("west"))["survives_one_loss"] and not now["problems"],
-               "every copy")
+    group.start_node(node)
+    wait_until(lambda: all(one["current"] for one in group.status("east")["local_copies"].values()),
+               "its copies to be current")
     assert refuses(old, "east") and refuses(old, "west")
 
 

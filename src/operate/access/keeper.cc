@@ -112,7 +112,10 @@ Status Keeper::take(const proto::Decree& decree, const std::string& from) {
     env_.log.warn("the key of {:?} is revoked, as {} tells", decree.name(), from);
     gate_.revoke(decree.name(), decree.unix_ms());
   }
-  note_news();
+  archive_.store([this](const Status&) {
+    on_stored_();
+    note_news();
+  });
   return {};
 }
 

@@ -20,6 +20,8 @@ class Keeper {
 
   const Decrees& decrees() const { return decrees_; }
   const OrderLog& log() const { return log_; }
+  // After each new decree, once its file has been written or has failed.
+  void on_stored(Callback<> follow) { on_stored_ = std::move(follow); }
 
  private:
   void on_request(wire::CallerId caller, const proto::Request& request);
@@ -34,6 +36,7 @@ class Keeper {
 
   env::Env env_;
   os::Gate& gate_;
+  Callback<> on_stored_ = [] {};
   Decrees decrees_;
   OrderLog log_{{}};
   Archive archive_;

@@ -89,13 +89,14 @@ Status revoke(const Invocation& invocation, const std::string& name) {
   decree.set_kind(access::proto::Decree::REVOCATION);
   decree.set_name(name);
   decree.set_unix_ms(session.env().clock.wall() / 1ms);
-  const auto answers = proclaim(session, decree);
+  const bool is_node = session.config().nodes.contains(name);
+  const auto answers = proclaim(session, decree, is_node ? name : "");
   TRY(answers);
   fmt::print("Every key that was made for {} until now is revoked.\n", name);
-  const bool is_node = session.config().nodes.contains(name);
   if (is_node) {
     fmt::print(
-        "That node is cut off until it has one from `tidemark certs issue {} --role node`.\n",
+        "That node stops, and cannot start until it has one from `tidemark certs issue {} --role "
+        "node`.\n",
         name);
   }
   auto knows = [](const auto& entry) { return entry.second.knows_the_key(); };

@@ -16,16 +16,22 @@ access::Canvass::Answers canvass(Session& session, const std::vector<std::string
   });
 }
 
-Result<access::Canvass::Answers> proclaim(Session& session, access::proto::Decree decree) {
+Result<access::Canvass::Answers> proclaim(Session& session, access::proto::Decree decree,
+                                          const std::string& first) {
   TRY(access::sign(session.env().network, decree));
   access::proto::Request request;
   *request.mutable_decree() = std::move(decree);
-  const auto all = std::views::keys(session.config().nodes);
-  auto answers = canvass(session, {all.begin(), all.end()}, request);
+  std::vector<std::string> all;
+  std::ranges::remove_copy(std::views::keys(session.config().nodes), std::back_inserter(all),
+                           first);
+  if (!first.empty()) canvass(session, {first}, request);
+  auto answers = canvass(session, all, request);
   const auto others = std::views::keys(answers.problems);
   const std::vector<std::string> silent(others.begin(), others.end());
   report()["silent_nodes"] = silent;
-  const std::vector<std::string> own = session.config().nodes_of(session.site());
+  std::vector<std::string> own = session.config().nodes_of(session.site());
+  std::erase(own, first);
+  if (own.empty()) own = all;
   if (std::ranges::includes(silent, own)) {
     return fail("no node of {} has stored the order. {}: {}", session.site(), own.front(),
                 answers.problems.at(own.front()));

@@ -30,7 +30,6 @@
 #include "setup/service.h"
 #include "setup/stamp.h"
 #include "setup/xfs_room.h"
-#include "status/revoked.h"
 #include "undo/protocol.h"
 
 namespace tidemark::cli {
@@ -77,11 +76,14 @@ std::string why_idle(const node::Host& host) {
   return problem.empty() ? "waits for the group's config: see its log" : problem;
 }
 
-bool is_revoked(const access::Keeper& keeper, const os::Gate& gate, const config::Config& config,
-                const std::string& node) {
-  if (!keeper.decrees().all().contains({access::proto::Decree::REVOCATION, node})) return false;
+// It would still reach etcd, and so could go on to take writes that no other node gets.
+Status check_own_key(const os::Gate& gate, const config::Config& config, const std::string& node) {
   const auto key = pki::subject_in(config.tls_dir, node);
-  return key && !gate.check(*key);
+  if (!key || gate.check(*key)) return {};
+  return fail(
+      "the key of {0} is revoked: run `tidemark certs issue {0} --role node`, and copy its "
+      "bundle's tls here",
+      node);
 }
 
 Status run_node(const NodeOptions& options) {
@@ -118,6 +120,7 @@ Status run_node(const NodeOptions& options) {
   TRY(env::sync_if_copied(disk, self.data_dir));
 
   access::Keeper keeper(world, session.config(), self, runtime.gate());
+  TRY(check_own_key(runtime.gate(), session.config(), self.name));
   access::EtcdDesk etcd_desk(world.network, session.etcd_of(self.site));
 
   Status outcome;
@@ -129,7 +132,6 @@ Status run_node(const NodeOptions& options) {
   setup::Sentry sentry(session.config(), self.name);
   setup::Reserve reserve(world, self.data_dir);
   bandwidth::CapKeeper etcd(world, self.site, self.data_dir);
-  bool has_lost_its_key = false;
   std::optional<node::Host> host;
   ClientLog clients(log);
   std::unique_ptr<monitor::Watch> watch;
@@ -164,7 +166,6 @@ Status run_node(const NodeOptions& options) {
                            reserve.add_to_space_wanted(status);
                            admin::proto::Fitness& fitness = *status.mutable_fitness();
                            sentry.describe(fitness);
-                           if (has_lost_its_key) fitness.set_certificate_problem(status::kKeyIsRevoked);
                            fitness.set_version(TIDEMARK_VERSION);
                            fitness.set_has_no_room_to_promote(reserve.is_missing());
                            if (host->has_node() && is_standby(host->node(), self.site)) {
@@ -197,7 +198,6 @@ Status run_node(const NodeOptions& options) {
     if (!end_on_failure(disk.check_in_place())) return;
     clients.follow(**server);
     heap.tend(clients);
-    has_lost_its_key = is_revoked(keeper, runtime.gate(), session.config(), self.name);
     runtime.set_excuse(why_idle(*host));
     if (host->has_node()) {
       const site::Membership* membership = host->node().membership();
@@ -227,6 +227,11 @@ Status run_node(const NodeOptions& options) {
       host->shut_down([&] { runtime.stop(); });
     });
   }
+  // As in a crash, so that its shards are handed over.
+  keeper.on_stored([&] {
+    if (!keeper.decrees().all().contains({access::proto::Decree::REVOCATION, self.name})) return;
+    std::ignore = end_on_failure(check_own_key(runtime.gate(), session.config(), self.name));
+  });
   runtime.on_signal(SIGHUP, [&] { log.warn("SIGHUP changes nothing: run `tidemark reload`"); });
   runtime.run();
   log.info("stopped");

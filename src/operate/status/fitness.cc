@@ -3,7 +3,6 @@
 #include "config/quantity.h"
 #include "status/grouped.h"
 #include "status/problem_code.h"
-#include "status/revoked.h"
 #include "status/site_status.h"
 
 namespace tidemark::status {
@@ -80,10 +79,7 @@ Fitness fitness_of(const std::string& site, const Answers& answers) {
     const admin::proto::Fitness& own = answer.fitness();
     for (const auto& [name, count] : own.clients()) fitness.exports_in_use[name] = node;
     config_problems.add(node, {kConfigNotApplied, own.config_problem()});
-    if (own.certificate_problem() == kKeyIsRevoked) {
-      fitness.problems.push_back(
-          {kCertificateUnusable, fmt::format("{}: {}, so it is cut off", node, kKeyIsRevoked)});
-    } else if (!own.certificate_problem().empty()) {
+    if (!own.certificate_problem().empty()) {
       fitness.problems.push_back(
           {kCertificateUnusable,
            fmt::format("{}: goes on with its last good certificate, and could not start again: {}",
