@@ -3,8 +3,10 @@
 #include "base/life.h"
 #include "base/rules.h"
 #include "node/far_data.h"
+#include "node/last_image.h"
 #include "node/layouts.h"
 #include "node/promoted_place.h"
+#include "node/unattached.h"
 #include "ship/resume.h"
 #include "status/problem_code.h"
 #include "store/graft.h"
@@ -25,7 +27,11 @@ Status Inheriting::follow() {
   copy_.disk.history().begin_inheriting();
   store().release_adopted_files_warily();
   *state().mutable_record() = copy_.record;
-  state().clear_image();  // The standby has a later one.
+  if (wire::feeds_second_copies(copy_.record, copy_.node.site)) {
+    *state().mutable_image() = last_image(copy_.epoch(), held_.exact(), store().head());
+  } else {
+    state().clear_image();  // The standby has a later one.
+  }
   copy_.disk.save_state(lifetime_.guard([this] {
     stage_ = kApplying;
     store().come_to_rest();
@@ -47,6 +53,9 @@ proto::ShardState Inheriting::state_as_owner() const {
   *next.mutable_record() = copy_.record;
   next.set_served_epoch(copy_.epoch());
   next.set_epoch_begin(seal);
+  if (copy_.last_move().is_quiesced() && rule_holds("an-heir-inherits-the-stop")) {
+    next.set_quiesced_epoch(copy_.epoch());
+  }
   if (const auto place = promoted_place_of(copy_)) *next.mutable_promoted() = *place;
   *next.mutable_refilled() = state().refilled();
   *next.mutable_layout() = copy_.layout();
@@ -54,6 +63,10 @@ proto::ShardState Inheriting::state_as_owner() const {
   for (ship::proto::Volume& volume : *next.mutable_layout()->mutable_volumes()) {
     if (rule_holds("an-heir-renames-its-volumes")) {
       volume.set_life(new_life(copy_).append(carry_mark_of(volume.life())));
+    }
+    if (seems_unattached(copy_, volume) &&
+        wire::feeds_second_copies(copy_.record, copy_.node.site)) {
+      next.add_unattached(volume.name());
     }
     // The old owner dated these by its own disk, which may have gone past the seal.
     if (volume.whole_from() > seal) volume.set_whole_from(seal);

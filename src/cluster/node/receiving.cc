@@ -6,6 +6,7 @@
 #include "base/rules.h"
 #include "group/placement.h"
 #include "node/found_data.h"
+#include "node/last_image.h"
 #include "node/layouts.h"
 #include "source/source_site.h"
 #include "status/coverage.h"
@@ -223,10 +224,8 @@ Status Receiving::start() {
                                          std::move(stored), std::move(events));
   TRY(replica);
   replica_ = std::move(*replica);
-  if (!takes_cuts()) {
-    first_channel_ = replica_->inbox().durable().channel();
-    room_timer_->set(kRoomInterval);
-  }
+  if (!takes_cuts()) first_channel_ = replica_->inbox().durable().channel();
+  if (is_second_copy) room_timer_->set(kRoomInterval);
   return disk.history().follow(replica_->inbox(), replica_->vitals(), is_second_copy);
 }
 
@@ -263,8 +262,8 @@ Status Receiving::follow_owner(const ship::proto::Follow& order) {
       order.is_foreign() && !sets_aside && rule_holds("a-local-copy-sets-lost-writes-aside");
   if (!takes_cuts() && !must_set_aside) return {};
   // A restore takes the later of the two images.
-  const std::uint64_t image =
-      is_a_cut(state().image()) ? state().image().source_position().lsn() : 1;
+  const bool is_dated = is_a_cut(state().image()) || is_last_image(state().image(), copy_.epoch());
+  const std::uint64_t image = is_dated ? state().image().source_position().lsn() : 1;
   if (wire::feeds_second_copies(copy_.record, copy_.node.site) ||
       (state().has_image() && order.committed() < image)) {
     return later("it keeps its image until the other site has a later one");
@@ -467,7 +466,7 @@ void Receiving::on_room(std::uint64_t free_bytes) {
 }
 
 bool Receiving::lacks_room_to_fill() const {
-  return replica_->is_cramped() && replica_->inbox().newest().round() != 0 &&
+  return replica_->is_cramped() && replica_->inbox().newest().round() != 0 && !takes_cuts() &&
          rule_holds("a-local-copy-leaves-room");
 }
 

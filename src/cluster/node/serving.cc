@@ -4,6 +4,7 @@
 #include <cerrno>
 
 #include "node/layouts.h"
+#include "node/unattached.h"
 #include "ship/layout.h"
 #include "status/problem_code.h"
 #include "takeover/advice.h"
@@ -96,7 +97,7 @@ void Serving::follow_second_copies() {
   copy_.disk.history().follow_second_copies(feeds ? &copy_.record.committed() : nullptr,
                                             [this](Lsn lsn) { primary_->apply_up_to(lsn); });
   primary_->follow_standby();
-  // From now on it can be handed over, which it must know at its next start.
+  // At its next start it must not take its local copy for the standby.
   if (!feeds && copy_.config.source_copies > 1 &&
       wire::feeds_second_copies(state().record(), copy_.node.site)) {
     *state().mutable_record() = copy_.record;
@@ -106,18 +107,23 @@ void Serving::follow_second_copies() {
 
 // An heir would lack what only this disk's state says.
 std::string Serving::bar_to_handover() const {
-  if (copy_.is_quiesced()) return "its site is being switched over";
+  const bool may_carry_back = wire::feeds_second_copies(copy_.record, copy_.node.site);
   for (const ship::proto::Volume& volume : state().layout().volumes()) {
     if (ship::is_being_restored(volume)) return "volume " + volume.name() + " is being restored";
     if (!volume.has_whole_from()) return "volume " + volume.name() + " is in its first copy";
+    if (may_carry_back && volume.is_withheld() &&
+        (state().carried().contains(volume.name()) ||
+         seems_unattached(copy_, volume) !=
+             (std::ranges::count(state().unattached(), volume.name()) > 0))) {
+      return "volume " + volume.name() + " is withheld: attach it";
+    }
   }
   if (std::string doubt = copy_.disk.mender().doubt_of_local_copy(); !doubt.empty()) return doubt;
   if (volumes_->is_changing() || !state().unzeroed().empty()) return "its volumes are changing";
   if (!state().new_volumes().empty()) {
     return "volume " + state().new_volumes(0) + " is new, and waits for the rest of its database";
   }
-  // Last, as the leader may lift it.
-  return wire::feeds_second_copies(copy_.record, copy_.node.site) ? takeover::kBarUntilRejoin : "";
+  return copy_.is_quiesced() ? takeover::kBarOfASwitchover : "";  // Last, as an heir takes it over.
 }
 
 void Serving::hand_over() {

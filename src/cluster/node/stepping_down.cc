@@ -2,9 +2,29 @@
 
 #include "base/rules.h"
 #include "node/far_data.h"
+#include "node/last_image.h"
 #include "node/promoted_place.h"
+#include "ship/layout.h"
 
 namespace tidemark::node {
+namespace {
+
+// Whether a disk that does not end just at the seal has the shard as it was at some moment, with
+// the volumes that its layout names.
+bool has_one_moment(const Copy& copy, const proto::ShardState& served, const wire::Owner& heir) {
+  const store::Store& store = copy.disk.store();
+  // An old folder's journal may lie over later files.
+  const bool may_be_mixed =
+      !store.has_in_history(ship::from_wire(heir.began())) &&
+      std::ranges::any_of(copy.shard.volumes,
+                          [&](const auto& one) { return one.paths.contains(copy.node.name); });
+  const Lsn since = std::min(store.tail(), Lsn{heir.began().lsn()});
+  return served.served_epoch() != 0 && !served.lacks_served_writes() && !may_be_mixed &&
+         ship::same(ship::layout_at(served.layout(), since),
+                    ship::layout_at(served.layout(), Lsn{UINT64_MAX}));
+}
+
+}  // namespace
 
 bool SteppingDown::has_exactly(const store::Position& seal) const {
   auto is_unchanged = [&](const ship::proto::Volume& volume) {
@@ -76,9 +96,17 @@ void SteppingDown::finish() {
   state().set_format(last.format());
   if (noted_at_) {
     *state().mutable_record() = record_;
+    const wire::Owner& heir = wire::last_move(record_.epoch(), copy_.shard.name);
+    const Lsn seal{heir.began().lsn()};
     if (last.has_layout()) {
-      const Lsn seal{wire::last_move(record_.epoch(), copy_.shard.name).began().lsn()};
       *state().mutable_layout() = without_unbequeathed(copy_, last.layout(), seal);
+    }
+    if (wire::feeds_second_copies(record_, copy_.node.site) &&
+        (note_->has_exact() || has_one_moment(copy_, last, heir)) &&
+        rule_holds("a-former-owner-keeps-an-image")) {
+      wire::Position source = note_->exact();
+      source.set_lsn(std::to_underlying(note_->has_exact() ? seal : std::min(seal, *noted_at_)));
+      *state().mutable_image() = last_image(record_.epoch().number(), source, *noted_at_);
     }
     if (place) *state().mutable_promoted() = *place;
     if (last.has_fork()) *state().mutable_fork() = last.fork();

@@ -140,6 +140,16 @@ wire::SiteRecord next_record_of_second_copies(wire::SiteRecord record, const Off
     return record;
   }
   raise_floor(record, offers, record.members().shards_size(), lowest);
+  // If cuts have stopped, a copy must not keep its last few at the price of all later writes.
+  std::uint64_t newest = 0;
+  for (const auto& [shard, offer] : offers) newest = std::max(newest, offer->last_cut());
+  auto is_stuck = [&](const auto& one) {
+    return one.second->is_full() && one.second->last_cut() == newest;
+  };
+  if (newest >= wire::lowest_live_number(record) && std::ranges::any_of(offers, is_stuck) &&
+      rule_holds("a-full-second-copy-folds-its-cuts")) {
+    record.set_floor(newest + 1);
+  }
   return record;
 }
 

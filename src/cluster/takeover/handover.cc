@@ -54,9 +54,9 @@ mirror::proto::HeirTerms sums_for_heir(const ship::proto::Layout& layout) {
 
 std::string obstacle_to_handover(const mirror::ShardKey& seal, const Estate& estate) {
   const mirror::proto::HeirTerms& heir_terms = seal.heir_terms();
-  // A second copy counts as a local copy only once the rejoin has ended.
-  const bool has_bar_ended = heir_terms.bar_ends_with_rejoin() && !estate.local_copy.empty();
-  if (!heir_terms.bar().empty() && !has_bar_ended && rule_holds("a-bar-stops-a-handover")) {
+  const bool is_passable =
+      heir_terms.bar_is_inherited() || (heir_terms.bar_ends_with_rejoin() && estate.has_rejoined);
+  if (!heir_terms.bar().empty() && !is_passable && rule_holds("a-bar-stops-a-handover")) {
     return heir_terms.bar();
   }
   if (estate.local_copy.empty()) return "it has no local copy";
@@ -121,6 +121,7 @@ mirror::ShardKey handed_over(mirror::ShardKey seal, const std::string& owner, bo
   *heir.mutable_began() =
       ship::to_wire(store::Position{seal.durable().incarnation(), Lsn{seal.end()}});
   heir.set_since_unix_s(wall_time / 1s);
+  heir.set_is_quiesced(seal.heir_terms().bar_is_inherited());
   if (!is_asked) heir.set_unasked_in_a_row(unasked_in_a_row(seal.owner(), wall_time) + 1);
 
   seal.set_state(mirror::ShardKey::HANDING_OVER);

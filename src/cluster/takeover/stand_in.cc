@@ -12,6 +12,7 @@ StandIn::StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const
                  const mirror::KeyState& seal, Callback<> on_end)
     : clock_(env.clock),
       local_copy_(shard.local_copy),
+      has_rejoined_(shard.standby_nodes != std::vector{shard.local_copy}),
       volumes_(shard.terms.volumes),
       end_(Lsn{seal.shard_key.end()}),
       watch_(
@@ -21,7 +22,9 @@ StandIn::StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const
       to_standby_(env, shard.terms, seal.shard_key,
                   {"the standby", shard.standby_nodes, shard.peers, &pacing},
                   [this](std::uint64_t number) { watch_.raise_number(number); }) {
-  if (shard.local_copy.empty() || !rule_holds("bring-the-local-copy-to-the-seal")) return;
+  if (local_copy_.empty() || !has_rejoined_ || !rule_holds("bring-the-local-copy-to-the-seal")) {
+    return;
+  }
   to_local_copy_.emplace(env, shard.terms, seal.shard_key,
                          TailShipper::Route{shard.local_copy, {shard.local_copy}},
                          [](std::uint64_t) {});
@@ -36,14 +39,16 @@ bool StandIn::awaits_confirm() const {
 }
 
 std::string StandIn::why_local_copy_is_not_current() const {
-  if (!to_local_copy_) return "nothing feeds it";
-  if (to_local_copy_->has_delivered()) return watch_.obstacle();
-  if (!to_local_copy_->obstacle().empty()) return to_local_copy_->obstacle();
-  const std::string problem = to_local_copy_->status().problem;
+  if (has_rejoined_ && !to_local_copy_) return "nothing feeds it";
+  const TailShipper& shipper = to_local_copy_ ? *to_local_copy_ : to_standby_;
+  if (shipper.has_delivered()) return watch_.obstacle();
+  if (!shipper.obstacle().empty()) return shipper.obstacle();
+  const std::string problem = shipper.status().problem;
   return problem.empty() ? "it is taking the shard's last writes" : problem;
 }
 
 std::string StandIn::why_standby_lacks_the_seal() const {
+  if (!has_rejoined_) return "the other site has not rejoined since the promotion";
   const ship::SenderStatus standby = status();
   if (to_standby_.has_delivered() && Lsn{standby.committed_lsn} == end_) return "";
   if (!to_standby_.obstacle().empty()) return to_standby_.obstacle();
@@ -57,7 +62,7 @@ Estate StandIn::estate() const {
   if (doubt.empty() && !watch_.is_trusted()) doubt = "its peers have yet to vouch for its seal";
   const ship::SenderStatus standby = status();
   const bool is_hopeless =
-      !standby.problem.empty() || !to_standby_.obstacle().empty() || standby.newest;
+      !has_rejoined_ || !standby.problem.empty() || !to_standby_.obstacle().empty() || standby.newest;
   return {local_copy_,
           doubt,
           why_standby_lacks_the_seal(),
@@ -65,7 +70,8 @@ Estate StandIn::estate() const {
           watch_.peers().readiness_of(local_copy_),
           volumes_,
           to_standby_.is_past_the_seal(),
-          !is_hopeless && clock_.steady() - began_at_ < kStandbysTurn};
+          !is_hopeless && clock_.steady() - began_at_ < kStandbysTurn,
+          has_rejoined_};
 }
 
 }  // namespace tidemark::takeover

@@ -393,7 +393,7 @@ void Switchover::await_standby() {
   });
 }
 
-// Until the new source has heard of that commit, it hands no shard over.
+// Until the new source has heard of that commit, its stand-ins ship only to its second copies.
 void Switchover::await_protection() {
   standby_.ask({}, kPatience, [this](const status::Answers& answers) {
     const bool has_heard = std::ranges::none_of(answers.nodes, [this](const auto& entry) {

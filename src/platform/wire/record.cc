@@ -84,9 +84,8 @@ CutName end_of_epoch(std::uint64_t epoch) {
 }
 
 bool feeds_second_copies(const SiteRecord& record, const std::string& site) {
-  // No shard is handed over before that has ended, and the news of it may come first.
   return role_of(record, site) == Role::kSource && record.epoch().feeds_second_copies() &&
-         !record.is_protected() && record.epoch().moves().empty();
+         !record.is_protected();
 }
 
 bool awaits_rejoin(const SiteRecord& record, const std::string& site) {

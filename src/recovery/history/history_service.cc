@@ -45,6 +45,11 @@ bool is_long_before(const wire::CutName& cut, const wire::CutName& later) {
   return cut.term() == later.term() && Nanos{later.time_ns() - cut.time_ns()} > kLongestCommitGap;
 }
 
+// A promoted site makes points until the other site has committed. Then only time can end them.
+bool has_had_its_last_cut(const wire::SiteRecord& record) {
+  return record.is_protected() && rule_holds("a-promoted-sites-points-expire");
+}
+
 // The copy may lack that point. If no other of its term tells, the latest epoch ends the least.
 std::uint64_t epoch_gone_back_to(const wire::Epoch& now, const std::vector<proto::Point>& points) {
   for (const proto::Point& point : points) {
@@ -163,6 +168,7 @@ Status HistoryService::follow(ship::Inbox& inbox, const ship::Vitals& vitals, bo
     window_->enter_epoch(epoch);
     if (!image || image->cut().name().number() == 0) window_->end_pledge();
   }
+  if (has_had_its_last_cut(record)) window_->enter_epoch(UINT64_MAX);
   // One that could not go back was rebuilt, and the owner would regain from it what was discarded.
   if (const wire::Epoch& now = record.epoch();
       is_second_copy && now.has_back_to() && wire::began_with(now, shard_)) {
@@ -260,6 +266,7 @@ void HistoryService::on_stored(const ship::Commitment& stored, Callback<> apply)
   if (!stored.kept.empty() && !watch_timer_->is_set()) watch_timer_->set(0ns);
   const std::uint64_t committed = stored.record.committed().number();
   if (!first_commit_ && committed != 0) first_commit_ = committed;
+  if (has_had_its_last_cut(stored.record)) window_->enter_epoch(UINT64_MAX);
   if (inbox_ == nullptr || !stored.image) return apply();
   if (hold_timer_->is_set() && store_.head() - store_.applied() < store_.capacity() / 2) {
     held_back_ = [this, stored, apply = std::move(apply)]() mutable {
@@ -284,7 +291,7 @@ void HistoryService::pass_cuts(const ship::Commitment& stored) {
     if (Lsn{held.lsn()} < store_.scheduled()) return;
     proto::Point point = point_of(held);
     *point.mutable_members() = shards;
-    if (!is_second_copy_ && config_.history.window != 0ns && Lsn{held.lsn()} >= past_->earliest() &&
+    if (config_.history.window != 0ns && Lsn{held.lsn()} >= past_->earliest() &&
         !awaits_comparison()) {
       window_->on_cut(point, Lsn{held.lsn()}, is_stop,
                       [&] { return volumes_by_layout(point, false); });

@@ -23,8 +23,9 @@ bool Interim::follow(const wire::SiteRecord& record) {
     wire::add_moves_of(*record_.mutable_epoch(), record.epoch());
     return false;
   }
+  const bool has_moved = wire::lacks_moves_of(record_.epoch(), record.epoch());
   wire::raise(record_, record);
-  if (!awaits_rejoin()) calls_.clear();
+  if (has_moved || !awaits_rejoin()) follow_config();
   return !feeds_second_copies();
 }
 

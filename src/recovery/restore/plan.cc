@@ -19,6 +19,11 @@ bool holds_a_cut(const Copies::value_type& copy) {
   return copy.second && copy.second->image_cut().number() != 0;
 }
 
+// As in node/last_image.h.
+bool is_of_a_handover(const wire::CutName& image, std::uint64_t epoch) {
+  return image.number() == 0 && image.term() == epoch;
+}
+
 // One that has stopped, or is starting, says nothing of the image on its disk. Nor does one that is
 // still storing its first commit.
 bool is_silent(const Copies::value_type& copy) {
@@ -48,7 +53,10 @@ std::unexpected<Error> wait_for_silent_copy(const std::string& shard, const std:
 std::uint64_t furthest_cut_of(const Copies& copies) {
   std::uint64_t lsn = 0;
   for (const auto& copy : copies) {
-    if (holds_a_cut(copy)) lsn = std::max(lsn, copy.second->image_source().lsn());
+    if (holds_a_cut(copy) ||
+        (copy.second && is_of_a_handover(copy.second->image_cut(), copy.second->epoch()))) {
+      lsn = std::max(lsn, copy.second->image_source().lsn());
+    }
   }
   return lsn;
 }
@@ -238,7 +246,8 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     return plan;
   }
   plan.is_from_before_promotion =
-      plan.is_second_copy && facts.standing.was_not_promoted() && best->image_cut().number() == 0;
+      plan.is_second_copy && facts.standing.was_not_promoted() &&
+      best->image_cut().number() == 0 && !is_of_a_handover(best->image_cut(), plan.epoch);
   for (config::Volume& volume : plan.volumes) {
     const auto parted = best->parted_at().find(volume.name);
     const bool has_parted = with_partings && parted != best->parted_at().end();
@@ -331,19 +340,24 @@ using Pulls = std::map<std::string, Result<ShardPlan>>;  // By shard.
 Result<bool> has_matching_images(const config::Config& config, const Pulls& pulls,
                                  const std::string& database) {
   std::set<std::pair<bool, std::uint64_t>> cuts;
+  std::set<std::string> shards;
+  bool has_a_lone_image = false;
   for (const auto& [name, shard] : config.shards) {
     for (const config::Volume& volume : shard.volumes) {
       if (volume.database != database) continue;
       const Result<ShardPlan>& pull = pulls.at(name);
       TRY(pull);
       if (pull->unsound.contains(volume.name)) return false;
+      shards.insert(name);
+      has_a_lone_image |= is_of_a_handover(pull->point.cut(), pull->epoch) &&
+                          rule_holds("a-last-image-matches-no-other");
       const auto parted = pull->parted_at.find(volume.name);
       cuts.emplace(pull->is_second_copy, parted != pull->parted_at.end() ? parted->second
                                          : pull->is_in_step              ? UINT64_MAX
                                                             : pull->point.cut().number());
     }
   }
-  return cuts.size() == 1;
+  return cuts.size() == 1 && (shards.size() == 1 || !has_a_lone_image);
 }
 
 // The standby's nodes hear that it has parted one after the other.

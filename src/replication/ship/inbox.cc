@@ -155,6 +155,11 @@ void Inbox::take_as_durable(Lsn end, const proto::Progress& progress) {
   }
   if (!progress.has_cut() || progress.epoch() != stored_.record.epoch().number()) return;
   if (!stored_.takes_cuts) return;
+  // An heir that was handed back has applied all before its image, though that is no cut.
+  if (stored_.image && number_of(*stored_.image) == 0 && end <= Lsn{stored_.image->lsn()} &&
+      rule_holds("no-cut-before-the-last-image")) {
+    return;
+  }
   proto::HeldCut held = cut_at(end, progress);
   // What the applier has passed, before a restart, can no longer be told from what followed it.
   const bool is_committed =

@@ -197,6 +197,7 @@ SenderStatus Sender::status() const {
   SenderStatus status{
       .is_connected = resume_ || transmitter_,
       .is_standby_full = transmitter_ && transmitter_->is_standby_full(),
+      .is_standby_sick = transmitter_ && last_ack_->is_sick(),
       .is_by_reference = exact < outbox_.limit() || (delivered_ && delivered_->round() != 0),
       .compared = resume_ ? resume_->compared() : std::nullopt,
       .is_falling_behind = transmitter_ && transmitter_->is_falling_behind(),

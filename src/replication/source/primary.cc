@@ -187,8 +187,6 @@ void Primary::on_home() {
               owes_note_ = true;
               append_owed_note();
             }
-            has_bequeathed_ |= key.state() == mirror::ShardKey::MIRRORED &&
-                               key.heir_terms().bar_ends_with_rejoin();
             site_->station().note_own_key(terms_.shard, key);
           },
           [this] {

@@ -39,8 +39,7 @@ takeover::Group group_of(const config::Config& config, const std::string& site,
   for (const auto& [name, shard] : config.shards) {
     const group::Placement placement(config, epoch, shard);
     group.shards[name] = {terms_of(shard, epoch), interim.standby_of(shard), placement.peers(),
-                          interim.feeds_second_copies() ? "" : placement.lasting_copy(),
-                          placement.owner()};
+                          placement.lasting_copy(), placement.owner()};
     if (config.source_copies > 1) group.shards[name].third_voter = placement.third_voter();
     group.shards[name].terms.kin = group::shared_volumes_of(config, shard);
     if (config.source_copies > 1 && rule_holds("companions-move-together")) {

@@ -81,7 +81,11 @@ Status Door::check_heir(wire::CallerId caller, const wire::Owner& heir,
                         const Replica& replica) const {
   if (!rule_holds("only-a-local-copy-inherits")) return {};
   const config::Node& node = config_.nodes.at(callers_.peer(caller).name);
-  if (node.name != heir.node() || node.site != events_.epoch().source_site() ||
+  // A second copy that ships for a dead heir may bring the first news of it.
+  const bool speaks_for_it =
+      node.name == heir.node() ||
+      (!is_at_source() && config_.partner_of(shard_, node) == heir.node() && check_second_copy(replica));
+  if (!speaks_for_it || node.site != events_.epoch().source_site() ||
       !config_.has_copy_on(shard_.name, node)) {
     return fail("only {} may ship shard {}", owner(), shard_.name);
   }
@@ -200,7 +204,10 @@ Result<Replica*> Door::admit(wire::CallerId caller, const ship::proto::Hello& he
   }
   TRY(wire::check_format("the source's shipping protocol", hello.version(),
                          ship::kProtocolVersion));
-  if (hello.has_layout() && !is_partner(caller)) {
+  // An heir that only asks whether this site has rejoined sends no layout, and no mandate either.
+  const bool may_inherit =
+      hello.has_layout() || (!hello.has_mandate() && rule_holds("an-heir-finds-the-rejoin"));
+  if (may_inherit && !is_partner(caller)) {
     if (wire::supersedes(epoch, hello.epoch(), shard_.name)) {
       return fail("the shard was handed over to {}", owner());
     }
