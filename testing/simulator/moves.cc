@@ -175,6 +175,26 @@ void move_without_the_standby(Mayhem& m) {
   m.later(m.random.between(0s, 3s), [&m] { m.random.one_of({lose_host, order_move, move})(m); });
 }
 
+bool may_move(Mayhem& m) {
+  const status::SiteStatus& status = m.cluster.console(m.cluster.source()).status();
+  const bool is_as_good_as_it_gets =
+      m.handover.is_done() ? status.state == status::State::kStreaming : status.is_serving;
+  return !m.has_lost_host && is_as_good_as_it_gets &&
+         std::ranges::all_of(status.local_copies,
+                             [](const auto& copy) { return copy.second.obstacle().empty(); });
+}
+
+Status await_heirs(Mayhem& m) {
+  m.cluster.traffic().start({.chain_gap = 20ms, .bulk_bytes_per_second = 256 * kKiB});
+  m.cluster.run_for(1s);
+  return m.cluster.await("an heir for every shard", [&m] {
+    const auto& copies = m.cluster.console(m.cluster.source()).status().local_copies;
+    return may_move(m) && std::ranges::all_of(copies, [](const auto& copy) {
+             return copy.second.obstacle_after_a_loss().empty();
+           });
+  });
+}
+
 constexpr auto kStrikes = std::to_array<Strike>({
     {"lose-host", 1, lose_host},
     {"order-move", 1, order_move},
@@ -229,9 +249,11 @@ std::span<const Strike> all_moves() { return kStrikes; }
 Status survive_a_lost_host(Mayhem& m) {
   Cluster& cluster = m.cluster;
   if (!uses_mirrors(cluster.config(), cluster.source())) return {};
-  TRY(await_health(cluster));
+  const bool has_a_third = cluster.config().nodes_of(cluster.source()).size() > 2;
+  if (!m.handover.is_done() && !has_a_third) return {};
+  TRY(m.handover.is_done() ? await_health(cluster) : await_heirs(m));
   Callback<> mend_link = [] {};
-  if (cluster.config().nodes_of(cluster.source()).size() > 2 && m.random.chance(0.6)) {
+  if (has_a_third && m.handover.is_done() && m.random.chance(0.6)) {
     mend_link = hamper_link(m);
     cluster.run_for(m.random.between(0s, 4s));
   }
@@ -249,6 +271,27 @@ Status survive_a_lost_host(Mayhem& m) {
   return {};
 }
 
+Status fail_over(Mayhem& m) {
+  const std::string old_source = m.cluster.source();
+  m.say(old_source + " is lost");
+  m.handover.begin(Handover::Kind::kPromotion);
+  if (m.random.chance(0.7)) {
+    for (const std::string& node : m.cluster.config().nodes_of(old_source)) {
+      m.undo(m.random.between(2s, 8s), die(m, node));
+    }
+  }
+  m.handover.step();
+  TRY(m.cluster.await_command(m.handover.site()));
+  return m.cluster.read_back(m.cluster.source());
+}
+
+void move_before_the_rejoin(Mayhem& m, bool with_faults) {
+  std::ignore = m.cluster.await("", [&m] { return may_move(m); }, 10s);
+  with_faults ? m.random.one_of({lose_host, order_move, move})(m) : order_move(m);
+  const wire::Epoch& epoch = m.cluster.oracle().epoch();
+  std::ignore = m.cluster.await("", [&] { return !epoch.moves().empty(); }, 7s);
+}
+
 Status move_all_home(Mayhem& m, Chore& chore) {
   const config::Config held = m.cluster.hosts().held_config(m.cluster.source());
   admin::Desk desk(m.cluster.console(m.cluster.source()).env(), held, chore.awaiter(),
@@ -261,14 +304,8 @@ Status move_all_home(Mayhem& m, Chore& chore) {
 }
 
 void move_back_and_forth(Mayhem& m) {
-  auto is_ready = [&m] {
-    const status::SiteStatus& status = m.cluster.console(m.cluster.source()).status();
-    return !m.has_lost_host && status.state == status::State::kStreaming &&
-           std::ranges::all_of(status.local_copies,
-                               [](const auto& copy) { return copy.second.obstacle().empty(); });
-  };
   for (int rounds = m.random.one_of({2, 3, 5}); rounds > 0; --rounds) {
-    std::ignore = m.cluster.await("", is_ready, 10s);
+    std::ignore = m.cluster.await("", [&m] { return may_move(m); }, 10s);
     m.strike(m.random.pick(kStrikes));
     m.cluster.run_for(m.random.between(500ms, 2s));
   }

@@ -7,11 +7,17 @@
 namespace tidemark::simulator {
 
 inline constexpr std::string_view kMoves = "moves";  // As a kind that a run is made to use.
+inline constexpr std::string_view kFailoverFirst = "failover-first";
 
 void fit_for_moves(Shape& shape, fake::Random& random);
 std::span<const Strike> all_moves();
 // A host of a healthy group is lost, nobody acts, and its shards must be served again in time.
 Status survive_a_lost_host(Mayhem& m);
+// The standby is promoted, and nobody rejoins the other site.
+Status fail_over(Mayhem& m);
+// One handover at the promoted site. Without `with_faults` the group is healthy again after it.
+void move_before_the_rejoin(Mayhem& m, bool with_faults);
+
 // As `tidemark move`. `stopping` is what comes of stopping the engines.
 Status run_move(Mayhem& m, admin::Desk& desk, const admin::MoveWish& wish,
                 const Status& stopping = {});

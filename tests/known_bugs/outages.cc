@@ -10,11 +10,6 @@
 namespace tidemark::simulator {
 namespace {
 
-std::string owner_of(Cluster& cluster, const std::string& shard) {
-  const config::Config& config = cluster.config();
-  return group::Placement(config, cluster.oracle().epoch(), config.shards.at(shard)).owner();
-}
-
 // Unlike the cluster's, this goes on after answered writes were given up.
 void pass(Cluster& cluster, Nanos time) {
   cluster.world().run_until([] { return false; }, time);
@@ -33,19 +28,6 @@ void replace_disk(Cluster& cluster, const std::string& node) {
   cluster.hosts().wipe(node);
   cluster.hosts().start(node);
   pass(cluster, 10s);
-}
-
-TEST(KnownBug, AFailoverKeepsADatabaseOnOneHost) {
-  config::Config config = config_of({.east_nodes = 1, .shards = 2});
-  config.shards.at("s0").volumes[1].database = config.shards.at("s1").volumes[0].database = "a";
-  Cluster cluster(1, config);
-  ASSERT_OK(cluster.start(kLight));
-  ASSERT_OK(cluster.catch_up());
-  ASSERT_EQ(owner_of(cluster, "s0"), owner_of(cluster, "s1"));
-  cut_power(cluster, "east");
-  ASSERT_OK(cluster.promote("west"));
-  SCOPED_TRACE("the promise");
-  EXPECT_EQ(owner_of(cluster, "s0"), owner_of(cluster, "s1"));
 }
 
 TEST(KnownBug, AHostThatDiesWithinAReloadThatMovesItsCopyIsHandedOver) {

@@ -3,11 +3,6 @@
 from expected import check_scenario, may_show, shows
 
 
-@shows("N113: a failover can put a database's two shards on two hosts.")
-def test_a_failover_keeps_a_database_on_one_host() -> None:
-    check_scenario("AFailoverKeepsADatabaseOnOneHost")
-
-
 @shows("N125: a host that dies within a reload that moves its copy leaves its shard unserved.")
 def test_a_host_that_dies_within_a_reload_that_moves_its_copy_is_handed_over() -> None:
     check_scenario("AHostThatDiesWithinAReloadThatMovesItsCopyIsHandedOver")

@@ -14,10 +14,10 @@ namespace {
 bool has_one_moment(const Copy& copy, const proto::ShardState& served, const wire::Owner& heir) {
   const store::Store& store = copy.disk.store();
   // An old folder's journal may lie over later files.
-  const bool may_be_mixed =
-      !store.has_in_history(ship::from_wire(heir.began())) &&
-      std::ranges::any_of(copy.shard.volumes,
-                          [&](const auto& one) { return one.paths.contains(copy.node.name); });
+  const bool may_be_mixed = !store.has_in_history(ship::from_wire(heir.began())) &&
+                            std::ranges::any_of(copy.shard.volumes, [&](const auto& one) {
+                              return one.paths.contains(copy.node.name);
+                            });
   const Lsn since = std::min(store.tail(), Lsn{heir.began().lsn()});
   return served.served_epoch() != 0 && !served.lacks_served_writes() && !may_be_mixed &&
          ship::same(ship::layout_at(served.layout(), since),

@@ -19,9 +19,10 @@ StandIn::StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const
           env, cuts, {shard.terms.shard, seal, shard.peers},
           {[this](const std::vector<cut::CompleteCut>& checked) { to_standby_.add_cuts(checked); },
            std::move(on_end)}),
-      to_standby_(env, shard.terms, seal.shard_key,
-                  {"the standby", shard.standby_nodes, shard.peers, &pacing},
-                  [this](std::uint64_t number) { watch_.raise_number(number); }) {
+      to_standby_(
+          env, shard.terms, seal.shard_key,
+          {"the standby", shard.standby_nodes, shard.peers, has_rejoined_ ? &pacing : nullptr},
+          [this](std::uint64_t number) { watch_.raise_number(number); }) {
   if (local_copy_.empty() || !has_rejoined_ || !rule_holds("bring-the-local-copy-to-the-seal")) {
     return;
   }
@@ -61,8 +62,8 @@ Estate StandIn::estate() const {
   std::string doubt = watch_.obstacle();
   if (doubt.empty() && !watch_.is_trusted()) doubt = "its peers have yet to vouch for its seal";
   const ship::SenderStatus standby = status();
-  const bool is_hopeless =
-      !has_rejoined_ || !standby.problem.empty() || !to_standby_.obstacle().empty() || standby.newest;
+  const bool is_hopeless = !has_rejoined_ || !standby.problem.empty() ||
+                           !to_standby_.obstacle().empty() || standby.newest;
   return {local_copy_,
           doubt,
           why_standby_lacks_the_seal(),

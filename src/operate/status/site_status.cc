@@ -261,9 +261,39 @@ void note_local_copies(const config::Config& config, const Copies& copies, SiteS
   problems.append_to(status.problems);
 }
 
+// A database that one host of the first source serves must stay on one, or no host would start it.
+void keep_databases_together(const config::Config& config,
+                             const std::map<std::string, std::set<std::string>>& apt_nodes,
+                             SiteStatus& status) {
+  std::map<std::string, std::set<std::string>> shards_of;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) shards_of[volume.database].insert(name);
+  }
+  std::map<std::string, std::set<std::string>> mates_of;
+  for (const std::set<std::string>& shards : std::views::values(shards_of)) {
+    auto home_of = [&](const std::string& name) {
+      return config.shards.at(name).home.at(config.first_source);
+    };
+    auto is_beside_the_first = [&](const std::string& name) {
+      return apt_nodes.contains(name) && home_of(name) == home_of(*shards.begin());
+    };
+    if (shards.size() == 1 || !std::ranges::all_of(shards, is_beside_the_first)) continue;
+    std::set<std::string> mates = shards;
+    for (const std::string& name : shards) mates.merge(mates_of[name]);
+    for (const std::string& name : mates) mates_of[name] = mates;
+  }
+  for (const auto& [name, mates] : mates_of) {
+    const std::string& node = status.node_of_shard.at(name);
+    auto suits = [&](const std::string& mate) { return apt_nodes.at(mate).contains(node); };
+    if (!std::ranges::all_of(mates, suits)) continue;
+    for (const std::string& mate : mates) status.node_of_shard[mate] = node;
+  }
+}
+
 void locate_shards(const config::Config& config, const Copies& copies, const Answers& answers,
                    SiteStatus& status) {
   Grouped exposures;
+  std::map<std::string, std::set<std::string>> apt_nodes;  // As good as the best, but for its home.
   for (const auto& [name, all] : copies) {
     std::vector<Copy> good;
     for (const auto& [node, shard] : all) {
@@ -279,10 +309,15 @@ void locate_shards(const config::Config& config, const Copies& copies, const Ans
     status.node_of_shard[name] = std::ranges::max(good, {}, [&](const Copy& copy) {
                                    return aptness(copy, home, status);
                                  }).node;
-    if (status.role == wire::Role::kStandby && good.size() == 1) {
-      exposures.add(good.front().node, {kAtRisk, kOnlyGoodCopy});
+    if (status.role != wire::Role::kStandby) continue;
+    if (good.size() == 1) exposures.add(good.front().node, {kAtRisk, kOnlyGoodCopy});
+    auto merit = [&](const Copy& copy) { return aptness(copy, "", status); };
+    const auto best = merit(std::ranges::max(good, {}, merit));
+    for (const Copy& copy : good) {
+      if (merit(copy) == best) apt_nodes[name].insert(copy.node);
     }
   }
+  keep_databases_together(config, apt_nodes, status);
   // Also of a detached shard, and of the cuts that are kept.
   for (const auto& [name, nodes] : best_copies(answers)) {
     if (status.role == wire::Role::kStandby && config.shards.contains(name) && nodes.size() == 1) {
@@ -385,8 +420,8 @@ void note_parted_databases(const config::Config& config, SiteStatus& status) {
   if (parted.empty()) return;
   status.problems.push_back(
       {kNotServed, name_a_few(parted) + ": its shards are now on different hosts, so none starts "
-                                        "it: bring them together with `tidemark move` after the "
-                                        "rejoin. Until then, start its engine by hand over TCP"});
+                                        "it: bring them together with `tidemark move`, or start "
+                                        "its engine by hand over TCP"});
 }
 
 bool keeps_cuts_going(const Copy& copy) {

@@ -58,7 +58,8 @@ Result<history::proto::State> as_witness(const history::Line& line,
 bool slept_through_an_epoch(const history::proto::State& second_copy) {
   const wire::CutName& image = second_copy.image_cut();
   return second_copy.has_image_cut() && image.number() == 0 &&
-         image.term() != second_copy.epoch() && image.term() + 1 != second_copy.epoch() && rule_holds("restore-no-image-of-a-past-epoch");
+         image.term() != second_copy.epoch() && image.term() + 1 != second_copy.epoch() &&
+         rule_holds("restore-no-image-of-a-past-epoch");
 }
 
 // As an owner that has just woken is. Its heir may be the one that needs a restore.

@@ -245,9 +245,9 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     take_from_local_copy(facts, plan);
     return plan;
   }
-  plan.is_from_before_promotion =
-      plan.is_second_copy && facts.standing.was_not_promoted() &&
-      best->image_cut().number() == 0 && !is_of_a_handover(best->image_cut(), plan.epoch);
+  plan.is_from_before_promotion = plan.is_second_copy && facts.standing.was_not_promoted() &&
+                                  best->image_cut().number() == 0 &&
+                                  !is_of_a_handover(best->image_cut(), plan.epoch);
   for (config::Volume& volume : plan.volumes) {
     const auto parted = best->parted_at().find(volume.name);
     const bool has_parted = with_partings && parted != best->parted_at().end();

@@ -28,6 +28,12 @@ std::string host_of(const group::Seat& seat) {
                      sum & UINT32_MAX);
 }
 
+// Until the other site calls nothing crosses the link, and a second copy that lags delays its
+// handover.
+std::uint64_t cap_of(const config::Config& config, const rejoin::Interim& interim) {
+  return interim.awaits_rejoin() ? 0 : config.bandwidth_cap.value_or(0);
+}
+
 takeover::Group group_of(const config::Config& config, const std::string& site,
                          const wire::Epoch& epoch, const rejoin::Interim& interim,
                          const group::ConfigKeeper& keeper) {
@@ -158,7 +164,7 @@ SourceSite::SourceSite(env::Env env, const config::Config& config, const config:
       interim_(env, config, node, record, on_news),
       cuts_(start_far_cuts(env, cut_options(),
                            [this] { return config_.nodes_of(config_.other_site(node_.site)); })),
-      pacing_(env, config.shards.size(), config.bandwidth_cap.value_or(0)),
+      pacing_(env, config.shards.size(), cap_of(config, interim_)),
       station_(env, *cuts_, pacing_, node.name, node.data_dir,
                group_of(config, node.site, epoch_, interim_, keeper),
                [on_news, site = node.site](const wire::Epoch& moved) {
@@ -178,7 +184,13 @@ cut::Options SourceSite::cut_options() const {
 
 void SourceSite::follow(const wire::SiteRecord& record) {
   const bool has_moved = wire::add_moves_of(epoch_, record.epoch());
-  if (interim_.follow(record)) {
+  const std::uint64_t cap = cap_of(config_, interim_);
+  const bool has_rejoin_ended = interim_.follow(record);
+  if (cap != cap_of(config_, interim_)) {
+    pacing_.set_group(config_.shards.size(), cap_of(config_, interim_));
+    if (pacer_) start_pacer();
+  }
+  if (has_rejoin_ended) {
     cuts_->retune(cut_options());
     station_.set_group(group_of(config_, node_.site, epoch_, interim_, keeper()));
   } else if (has_moved) {
@@ -190,7 +202,7 @@ void SourceSite::follow_config() {
   confirmation_.follow_config();
   interim_.follow_config();
   cuts_->retune(cut_options());
-  pacing_.set_group(config_.shards.size(), config_.bandwidth_cap.value_or(0));
+  pacing_.set_group(config_.shards.size(), cap_of(config_, interim_));
   if (pacer_) start_pacer();
   station_.set_group(group_of(config_, node_.site, epoch_, interim_, keeper()));
 }
@@ -201,7 +213,7 @@ void SourceSite::start_pacer() {
   const auto shards = shard_names(config_);
   pacer_ = std::make_unique<bandwidth::Pacer>(env_, std::set(nodes.begin(), nodes.end()),
                                               std::set(shards.begin(), shards.end()),
-                                              config_.bandwidth_cap.value_or(0));
+                                              cap_of(config_, interim_));
 }
 
 void SourceSite::set_leader(const std::string& leader) {

@@ -91,9 +91,9 @@ Status Door::check_heir(wire::CallerId caller, const wire::Owner& heir,
   if (!rule_holds("only-a-local-copy-inherits")) return {};
   const config::Node& node = config_.nodes.at(callers_.peer(caller).name);
   // A second copy that ships for a dead heir may bring the first news of it.
-  const bool speaks_for_it =
-      node.name == heir.node() ||
-      (!is_at_source() && config_.partner_of(shard_, node) == heir.node() && check_second_copy(replica));
+  const bool speaks_for_it = node.name == heir.node() ||
+                             (!is_at_source() && config_.partner_of(shard_, node) == heir.node() &&
+                              check_second_copy(replica));
   if (!speaks_for_it || node.site != events_.epoch().source_site() ||
       !config_.has_copy_on(shard_.name, node)) {
     return fail("only {} may ship shard {}", owner(), shard_.name);

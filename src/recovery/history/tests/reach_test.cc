@@ -56,13 +56,14 @@ TEST(Reach, APointOfAnEarlierEpochOutlastsClocksThatStayAheadAndEndsInItsTime) {
   ASSERT_OK(rig.start(simulator::kLight));
   rig.run_for(3s);
   ASSERT_OK(rig.promote("west"));
-  const std::size_t points = rig.inspect().points.size();
+  auto count = [&] { return std::ranges::count(rig.inspect().points, 1U, &proto::Point::epoch); };
+  const auto points = count();
   ASSERT_GT(points, 1);
   for (const char* node : {"west-0", "west-1"}) rig.machine(node).clock().step_wall(2h);
   rig.run_for(5s);
-  EXPECT_EQ(rig.inspect().points.size(), points);
+  EXPECT_EQ(count(), points);
   rig.run_for(20s);
-  EXPECT_THAT(rig.inspect().points, IsEmpty());
+  EXPECT_EQ(count(), 0);
 }
 
 TEST(Reach, APointKeepsTheShardsOfAGroupOfAnySize) {

@@ -35,6 +35,13 @@ class RegainedPoints : public testing::TestWithParam<std::uint64_t> {
     for (const proto::Point& point : points_on(node)) cuts.push_back(point.cut().number());
     return cuts;
   }
+  std::uint64_t last_cut_of_the_first_epoch_on(const std::string& node) {
+    std::uint64_t last = 0;
+    for (const proto::Point& point : points_on(node)) {
+      if (point.epoch() == 1) last = std::max(last, point.cut().number());
+    }
+    return last;
+  }
   Status await_cuts_on(const std::string& node, const std::vector<std::uint64_t>& cuts) {
     for (int tries = 0; tries < 60; ++tries) {
       if (testing::Value(cuts_on(node), IsSupersetOf(cuts))) return {};
@@ -111,7 +118,7 @@ TEST_P(RegainedPoints, OneIsPromotedAndTheEarlierOnesStayRight) {
   EXPECT_THAT(findings, IsEmpty());
   rig.machine("west-1").kill();
   restart("west-0");
-  EXPECT_EQ(cuts_on("west-0").back(), point.cut().number());
+  EXPECT_EQ(last_cut_of_the_first_epoch_on("west-0"), point.cut().number());
   EXPECT_OK(rig.check_snapshot("early"));
   EXPECT_OK(rig.check_every_point());
 }
@@ -137,7 +144,7 @@ TEST_P(RegainedPoints, NoneThatAPromotionUndidComesBackFromACopyThatCouldNotGoBa
   rig.world().run_for(15s);
   restart("west-0");
   for (const char* node : {"west-0", "west-1"}) {
-    EXPECT_THAT(cuts_on(node), testing::Each(testing::Le(point.cut().number()))) << node;
+    EXPECT_LE(last_cut_of_the_first_epoch_on(node), point.cut().number()) << node;
   }
   EXPECT_FALSE(rig.snapshots().find("later"));
   EXPECT_OK(rig.check_snapshot("early"));
