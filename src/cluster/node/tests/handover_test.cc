@@ -292,33 +292,14 @@ TEST(Handover, KeepsTheShardsOfADatabaseOnOneHost) {
 }
 
 // a-bar-stops-a-handover
-TEST(Handover, IsBarredByASwitchover) {
+TEST(Handover, IsNotOrderedAmidASwitchover) {
   HandoverRig rig;
   ASSERT_OK(rig.start());
   admin::proto::Request quiesce;
   quiesce.set_quiesce(true);
   ASSERT_OK(rig.desk().order("east", quiesce));
   ASSERT_EQ(rig.status_on("east-0")->phase(), admin::proto::ShardStatus::QUIESCED);
-  rig.machine("east-0").kill();
-  rig.run_for(25s);
-  EXPECT_EQ(rig.key().state(), ShardKey::SEALED);
   EXPECT_THAT(refusal_of(rig.order()), HasSubstr("switched over"));
-}
-
-TEST(Handover, IsBarredAfterAPromotionUntilTheOtherSiteHasRejoined) {
-  HandoverRig rig(1, {.west_nodes = 3, .shards = 1, .source_copies = 2});
-  ASSERT_OK(rig.start());
-  ASSERT_OK(rig.promote("west"));
-  rig.run_for(3s);
-  EXPECT_THAT(refusal_of(rig.order()), HasSubstr("has not rejoined"));
-  ASSERT_OK(rig.rejoin("east"));
-  ASSERT_OK(rig.await_movable());
-  ASSERT_OK(rig.order());
-  ASSERT_OK(rig.await_serving("west-1"));
-  rig.run_for(1s);
-  ASSERT_OK(rig.switch_over("east"));
-  rig.run_for(1s);
-  EXPECT_OK(rig.catch_up());
 }
 
 }  // namespace

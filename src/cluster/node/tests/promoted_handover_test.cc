@@ -116,7 +116,9 @@ TEST(HandoverBeforeTheRejoin, OfEveryShardIsNewsToASiteThatWasFencedEarlier) {
   ASSERT_OK(rig.await_serving("west-1"));
   admin::proto::Request order;
   order.set_rejoin(2);
-  ASSERT_OK(rig.desk().order("east", order));
+  admin::Desk desk(rig.console("east").env(), rig.config(), simulator::await_in(rig.world()),
+                   [](const std::string&) {});
+  ASSERT_OK(desk.order("east", order));
   rig.network().heal_all();
   EXPECT_OK(rig.catch_up());
 }
