@@ -67,7 +67,7 @@ Status await_bar_to_handover(admin::Desk& desk, const RollbackPlan& plan,
     // Nobody acts on a key of an earlier epoch, and an owner with no mirrors never replaces it.
     const mirror::ShardKey& shard_key = key->shard_key;
     if (shard_key.epoch() < plan.epoch || !shard_key.has_heir_terms() ||
-        !shard_key.heir_terms().bar().empty()) {
+        (!shard_key.heir_terms().bar().empty() && !shard_key.heir_terms().bar_is_inherited())) {
       return {};
     }
   }

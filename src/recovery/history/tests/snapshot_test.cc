@@ -139,7 +139,9 @@ TEST_P(SnapshotSeeds, APromotionInThePastEndsOnlyWhatCameLater) {
   rig.run_for(3s);
   EXPECT_OK(rig.check_snapshot("earlier"));
   EXPECT_THAT(refusal_of(rig.read(later, "west-0", "s0.log")), HasSubstr("is gone"));
-  EXPECT_EQ(rig.inspect().points.back().cut().number(), point.cut().number());
+  std::vector<proto::Point> earlier = rig.inspect().points;
+  std::erase_if(earlier, [&](auto& one) { return one.epoch() == rig.oracle().epoch().number(); });
+  EXPECT_EQ(earlier.back().cut().number(), point.cut().number());
   EXPECT_OK(rig.check_every_point());
 }
 
