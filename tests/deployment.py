@@ -80,14 +80,18 @@ class Deployment:
         self._spawn(node, words(self.program, "node", config=self.etc(node) / "cluster.toml",
                                 name=node), Path("/"), settings)
 
-    def start(self, but: str = "") -> None:
-        """Starts every etcd member, and every node but the one named. Waits for them to settle."""
+    def launch(self, but: str = "") -> None:
+        """Starts every etcd member, and every node but the one named."""
         self.copy_bundles_out()
         for site, hosts in self.hosts.items():
             for index in range(len(hosts)):
                 self.start_etcd(f"{site}-{index}")
                 if f"{site}-{index}" != but:
                     self.start_node(f"{site}-{index}")
+
+    def start(self, but: str = "") -> None:
+        """The same, and waits for them to settle."""
+        self.launch(but)
         wait_until(lambda: self.status("west")["promotable"], "a first image")
         wait_until(lambda: self.status("east")["serving"], "the east to serve")
         wait_until(lambda: all(copy["is_in_step"] for copy in self.shards("west")), "every copy")

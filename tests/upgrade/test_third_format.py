@@ -182,14 +182,17 @@ def test_a_rejoin_that_was_under_way_ends_and_fails_back(old: Deployment) -> Non
 
 @pytest.mark.parametrize("old", ["0.2.0"], indirect=True)
 def test_a_store_that_its_superblock_stopped_opens_whole(old: Deployment) -> None:
-    names = [f"{index:064}" for index in range(1420)]  # They fit, until some are written.
+    names = [f"{index:064}" for index in range(1370)]  # They fit, until most are written.
     old.init()
     shard = min(tomllib.loads((old.dir / "operator/cluster.toml").read_text())["shards"])
     for config in old.dir.rglob("cluster.toml"):
         with config.open("a") as file:
             file.writelines(f'\n[[shards.{shard}.volumes]]\nname = "{name}"\nsize = "16MiB"\n'
                             for name in names)
-    old.start()
+    old.launch()  # A standby copy may overflow sooner, so there may be no first image.
+    wait_until(lambda: all("runs on the group's config" in log.read_text()
+                           for log in old.scratch.glob("*-?.log")), "the group's config")
+    wait_until(lambda: old.status("east")["serving"], "the east to serve")
     uris = dict(line.split() for line in old.tidemark("exports", site="east").stdout.splitlines())
     answered = []
     with suppress(nbd.Error):
@@ -197,6 +200,7 @@ def test_a_store_that_its_superblock_stopped_opens_whole(old: Deployment) -> Non
             connect(uris[name]).pwrite(name.encode(), 0)
             answered.append(name)
     wait_until(lambda: "cannot hold" in (old.scratch / "east-0.log").read_text(), "it to stop")
+    assert answered
 
     crash_and_upgrade(old)
     old.connect("east", names[-1]).pwrite(names[-1].encode(), 0)

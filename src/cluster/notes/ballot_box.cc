@@ -3,15 +3,13 @@
 #include <cerrno>
 
 #include "base/rules.h"
-#include "env/whole_file.h"
-#include "mirror/checked_file.h"
+#include "notes/twin_file.h"
 #include "wire/owners.h"
 
 namespace tidemark::notes {
 namespace {
 
 constexpr std::uint32_t kFileFormat = 1;
-constexpr std::uint64_t kMaxFileBytes = 64 * kMiB;
 constexpr std::size_t kMaxRequestBytes = 4 * kKiB;
 constexpr Nanos kRetryDelay = 500ms;
 
@@ -46,23 +44,21 @@ BallotBox::BallotBox(env::Env env, std::string path, const std::vector<std::stri
 }
 
 void BallotBox::load(const std::vector<std::string>& inherited) {
-  const auto file = mirror::read_file(env_.disk, path_, kMaxFileBytes);
-  if (!file && file.error().code == ENOENT) {
+  const auto file = read_twins(env_.disk, path_);
+  const auto stored = file ? wire::unpack<proto::Votes>(*file) : std::nullopt;
+  if (stored && stored->format() == kFileFormat) {
+    votes_ = *stored;
+  } else if (file || file.error().code != ENOENT) {
+    env_.log.warn("cannot use {}, and starts it afresh", path_);
+  } else {
     for (const std::string& shard : inherited) {
       proto::Slot& slot = (*votes_.mutable_by_shard())[shard] = blank_in(events_.epoch());
       *slot.mutable_vote()->mutable_owner() = wire::last_move(events_.epoch(), shard);
     }
-    // Before a shard stores this release's format, which would make the next start blank.
-    is_changed_ = !env::replace_file(env_.disk, path_, content());
-    if (is_changed_) timer_->set(kRetryDelay);
-    return;
   }
-  const auto checked = file ? mirror::without_checksum(*file) : std::nullopt;
-  const auto stored = checked ? wire::unpack<proto::Votes>(Bytes(*checked)) : std::nullopt;
-  if (!stored || stored->format() != kFileFormat) {
-    return env_.log.warn("cannot use {}, and starts it afresh", path_);
-  }
-  votes_ = *stored;
+  // It takes its room now, and before a shard stores this release's format.
+  is_changed_ = !write_twins(env_.disk, path_, content());
+  if (is_changed_) timer_->set(kRetryDelay);
 }
 
 // A node with no shard of its own may start in an earlier epoch than its votes are of.
@@ -104,13 +100,13 @@ void BallotBox::on_request(wire::CallerId caller, const proto::ToVoter& request)
   if (!is_saving_ && !timer_->is_set()) timer_->set(0ns);
 }
 
-Bytes BallotBox::content() const { return mirror::with_checksum(votes_.SerializeAsString()); }
+Bytes BallotBox::content() const { return votes_.SerializeAsString(); }
 
 void BallotBox::save() {
   is_changed_ = false;
   is_saving_ = true;
   worker_->compute([&disk = env_.disk, path = path_,
-                    bytes = content()] { return env::replace_file(disk, path, bytes); },
+                    bytes = content()] { return write_twins(disk, path, bytes); },
                    [this, owed = std::exchange(owed_, {})](const Status& saved) {
                      is_saving_ = false;
                      is_changed_ |= !saved;

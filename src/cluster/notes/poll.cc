@@ -175,6 +175,12 @@ std::vector<std::string> Poll::silent() const {
   return nodes;
 }
 
+bool Poll::reaches(const std::string& voter) const {
+  return std::ranges::any_of(lines_, [&](const Line& line) {
+    return line.dialer->node() == voter && line.dialer->has_answered();
+  });
+}
+
 void Poll::send(Line& line, bool asks_to_accept) {
   proto::ToVoter request;
   request.set_version(kVotesVersion);

@@ -43,6 +43,7 @@ class Poll {
   proto::Vote latest() const;  // Among the promises.
   void propose(proto::Vote vote, Basis basis);
   std::vector<std::string> silent() const;
+  bool reaches(const std::string& voter) const;
 
  private:
   enum class Phase { kResting, kPreparing, kAccepting, kDecided };

@@ -32,6 +32,7 @@ class Claim {
   Claim(env::Env env, notes::Poll::Question question, env::Revision made_at, Events events);
 
   env::Revision made_at() const { return made_at_; }
+  bool reaches(const std::string& voter) const { return poll_.reaches(voter); }
   std::string problem() const;  // Empty at first, and once it holds.
 
  private:

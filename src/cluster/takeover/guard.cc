@@ -682,7 +682,9 @@ bool Guard::is_too_starved() const {
 
 std::string Guard::obstacle_after_a_loss() const {
   if (const std::string why = why_not_mirrored(); !why.empty()) return "it " + why;
-  return binds(registered_) && !is_key_outdated() ? "" : "its key in etcd is not up to date";
+  if (!binds(registered_) || is_key_outdated()) return "its key in etcd is not up to date";
+  if (!claim_ || claim_->reaches(options_.poll.voters.back())) return "";
+  return fmt::format("its third voter, {}, does not answer", options_.poll.voters.back());
 }
 
 std::string Guard::exposure() const {

@@ -1,7 +1,6 @@
 // A handover that the standby never had: etcd forgets it, or a promotion ends it.
-#include "env/whole_file.h"
-#include "mirror/checked_file.h"
 #include "node/tests/handover_rig.h"
+#include "notes/twin_file.h"
 #include "simulator/commands.h"
 
 namespace tidemark::node {
@@ -93,7 +92,9 @@ TEST(ForgottenHandover, AnEmptiedThirdDoesNotVoteForTheOldOwner) {
 TEST(ForgottenHandover, NorDoesOneThatHasLostOnlyItsVotes) {
   HandoverRig rig(1, kUnconfirmed);
   ASSERT_OK(forget_a_decided_handover(rig));
-  ASSERT_OK(rig.machine("east-2").disk().remove("/data/owners"));
+  for (const char* path : {"/data/owners", "/data/owners.twin"}) {
+    ASSERT_OK(rig.machine("east-2").disk().remove(path));
+  }
   for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
   EXPECT_FALSE(comes_to_serve(rig, "east-0"));
   expect_no_loss(rig, "east-1");
@@ -114,10 +115,10 @@ TEST(ForgottenHandover, AnOwnerThatVotedForItsHeirTakesNoOperatorsWord) {
   // Of the handover, the old owner keeps only its vote.
   fake::Disk& own = rig.machine("east-0").disk();
   rig.machine("east-0").restart();
-  const Bytes votes = mirror::read_file(own, "/data/owners", kMiB).value();
+  const Bytes votes = notes::read_twins(own, "/data/owners").value();
   rig.hosts().restore("east-0", disk);
   rig.machine("east-0").restart();
-  ASSERT_OK(env::replace_file(own, "/data/owners", votes));
+  ASSERT_OK(notes::write_twins(own, "/data/owners", votes));
   rig.hosts().start("east-0");
   rig.run_for(8s);
   ASSERT_OK(rig.confirm("east", /*trusts_etcd=*/true));

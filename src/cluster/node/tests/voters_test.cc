@@ -95,6 +95,7 @@ Status take_back_to_before_votes(fake::Machine& machine) {
   state.set_format(1);
   superblock.set_state(state.SerializeAsString());
   TRY(file.write(superblock.SerializeAsString()));
+  TRY(machine.disk().remove("/data/owners.twin"));
   return machine.disk().remove("/data/owners");
 }
 
@@ -111,6 +112,27 @@ TEST(Voters, DisksFromBeforeThereWereVotesCountAtOnce) {
     rig.hosts().start(node);
   }
   EXPECT_OK(rig.await_serving("east-0", "s0", 10s));
+}
+
+TEST(Voters, StatusSaysThatALossIsNotCoveredWhileTheThirdIsAway) {
+  HandoverRig rig(1, {.east_nodes = 5, .shards = 1, .source_copies = 2});
+  ASSERT_OK(rig.start());
+  EXPECT_EQ(rig.prospect().obstacle_after_a_loss(), "");
+  rig.machine("east-2").power_cut();
+  rig.run_for(20s);
+  EXPECT_THAT(rig.prospect().obstacle_after_a_loss(), HasSubstr("third voter, east-2"));
+  rig.hosts().start("east-2");
+  EXPECT_OK(rig.await("the third", [&] { return rig.prospect().obstacle_after_a_loss().empty(); }));
+}
+
+TEST(Voters, AThirdWithAFullDiskBarsNoHandover) {
+  HandoverRig rig(1, kFourNodes);
+  ASSERT_OK(rig.start());
+  rig.machine("east-2").disk().faults().capacity = 0;
+  rig.run_for(6s);
+  ASSERT_OK(rig.await_movable());
+  rig.machine("east-0").kill();
+  EXPECT_OK(rig.await_serving("east-1"));
 }
 
 TEST(Voters, AMoveNeedsNoThird) {

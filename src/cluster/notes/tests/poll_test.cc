@@ -94,17 +94,30 @@ TEST_F(Polls, AnyTwoDecideAndOneDoesNot) {
   EXPECT_TRUE(count(voters).empty());
 }
 
-TEST_F(Polls, AVoterWhoseDiskIsFullOrWhoseFileIsDamagedDoesNotCount) {
+TEST_F(Polls, AVoterWhoseDiskIsFullStillCounts) {
   voters.world.machine("heir").kill();
-  fake::Disk& disk = voters.world.machine("third").disk();
-  const auto ample = std::exchange(disk.faults().capacity, 0);
-  EXPECT_TRUE(count(voters).empty());
-  disk.faults().capacity = ample;
+  voters.world.machine("third").disk().faults().capacity = 0;
   EXPECT_FALSE(count(voters).empty());
-  voters.world.machine("third").kill();
-  disk.flip_bit(kPath, 3);
-  voters.start("third");
+}
+
+TEST_F(Polls, AVoterThatCannotWriteDoesNotCount) {
+  voters.world.machine("heir").kill();
+  fake::DiskFaults& faults = voters.world.machine("third").disk().faults();
+  faults.write_error_chance = 1;
   EXPECT_TRUE(count(voters).empty());
+  faults = {};
+  EXPECT_FALSE(count(voters).empty());
+}
+
+TEST_F(Polls, AVoterCountsUnlessBothOfItsFilesAreDamaged) {
+  voters.world.machine("heir").kill();
+  for (const auto& damaged :
+       std::vector<std::vector<std::string>>{{""}, {".twin"}, {"", ".twin"}}) {
+    voters.world.machine("third").kill();
+    for (const auto& end : damaged) voters.world.machine("third").disk().flip_bit(kPath + end, 3);
+    voters.start("third");
+    EXPECT_EQ(count(voters).empty(), damaged.size() == 2);
+  }
 }
 
 TEST_F(Polls, NobodyVotesOnAShardThatTheConfigLacks) { EXPECT_TRUE(count(voters, "s1").empty()); }
@@ -116,8 +129,10 @@ TEST_F(Polls, AnEmptiedThirdIsNotEnrolledWhileTheHeirMayYetWinWithItsVote) {
   voters.world.machine("heir").timing().disk = 1s;
   const Counter leader(voters, "leader");
   voters.world.run_until([&] {
-    const auto* file = voters.world.machine("third").disk().peek(kPath);
-    return file != nullptr && file->size() > 50;  // It has the vote.
+    const auto* file = voters.world.machine("third").disk().peek(kPath + std::string(".twin"));
+    Bytes content(kKiB, '\0');
+    if (file != nullptr) file->read(0, content);
+    return content.contains("heir");  // It has the vote.
   });
   ASSERT_TRUE(leader.decided.empty());
   voters.wipe("third");
