@@ -71,7 +71,7 @@ TEST_F(DeadHost, ThatHadJustInheritedIsRestoredUnderNewNames) {
   wire::Owner& heir = (*order.mutable_move()->mutable_to())["s0"];
   heir.set_node("east-1");
   heir.set_number(1);
-  ASSERT_OK(group.desk().order("east", order));
+  std::ignore = group.desk().order("east", order);  // The leader refuses it once the seal is begun.
   auto is_handed_over = [&] {
     const env::Entry key = group.world.etcd("east").get(mirror::key_of("s0"));
     return mirror::parse_key("s0", key).value().shard_key.state() == mirror::ShardKey::HANDING_OVER;

@@ -48,17 +48,12 @@ TEST(OldHost, TakesNoVolumeAndNoSizeFromTheStandbysImage) {
   ASSERT_OK(rig.await_equal_sites());
   const Contents served = rig.served().value();
 
-  int hellos = 0;
-  cluster.network().tap([&](const fake::Network::Route& route, env::Message& message) {
-    if (route.service != "ship/s3" || route.is_reply || route.from.starts_with("west")) return;
-    const auto sent = wire::unpack<ship::proto::ToStandby>(message.head);
-    hellos += sent && sent->hello().layout().volumes_size() == 2 ? 1 : 0;
-  });
   simulator::cut_power(cluster, "east");
   cluster.network().rejoin(old);
   rig.run_for(10s);
-  cluster.network().tap([](const auto&, auto&) {});
-  ASSERT_GT(hellos, 0);
+  ASSERT_TRUE(std::ranges::any_of(rig.hosts().node(old)->status({}).shards(), [](const auto& one) {
+    return one.problem().contains("the standby knows of writes that it lacks");
+  }));
   cluster.machine(old).kill();
   ASSERT_OK(cluster.promote("west"));
   const auto promoted = [&](const std::string& volume) {
