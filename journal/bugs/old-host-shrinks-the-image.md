@@ -5,8 +5,10 @@
 **Cause.** A host was replaced and lived on. A volume then grew. When the old machine came back, it greeted the standby with its own list of volumes, and `Receiving::take_layout`
 takes any list of the same epoch, before anybody has compared histories. Until the right host called again, a promotion would have cut that volume short.
 
-**Fix.** `with_past` keeps the list that the copy has, if the other has a volume smaller than it is in what the copy holds. The old host is still greeted, and so learns that it is old.
+**The first fix** kept the copy's list if the other had a smaller volume. A list that only lacked a later volume or restore was still taken (N186), and the promoted site then never served that volume.
 
-**What is left.** By reading, an old list that only lacks a later volume or restore is still taken.
+**Fix.** An owner's hello says where its last runs ended. If those rule out the copy's position, the list is not taken. The old host is still greeted, and so learns that it is old.
 
-**Test.** `WithPast.AnOldDiskDoesNotShrinkAVolumeOfTheImage`. Later changes have redrawn the seed.
+**Not chosen.** To take every list only with the first message after the hello, as a partner's is. An owner takes the first ack for a sign that the standby has its terms, and would have let a stand-in ship past a growth.
+
+**Test.** `OldHost.TakesNoVolumeAndNoSizeFromTheStandbysImage`, which fails with the rule taken out.

@@ -28,3 +28,8 @@ Each ran six times at a load average of about 200.
 | `test_cuts_commit_past_a_sick_node[hung-leader]` | 2 | A standby node sent the hung shard to its partner, now for a starved processor and not a slow disk. The stand-in was needed. | The test excuses both kinds of refusal, still only of that shard. |
 | The same | 2 | Both standby nodes were starved for over 30 s, and passed the streams back and forth. | Nothing: that is three sick machines. |
 | The same | 1 | The run left no logs of it. | Not traced |
+
+## A superblock that was to overflow later
+
+`test_a_store_that_its_superblock_stopped_opens_whole` gave 0.2.0 as many volumes as fit, with 400 bytes to spare at the standby. In one crowded run a standby copy needed 5,400 more, and stopped before
+the first image, for which the test waited. What it had stored is not known. The test now leaves 9 kB, does not wait for that image, and demands that some writes were answered.

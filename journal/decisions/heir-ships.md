@@ -38,7 +38,7 @@ stopped, or lost together with its local copy, would then stall the whole image.
 - **A comparison that finds nothing.** The owner's feed then sent no batch with `round`, so the list would have gone on across the gap. A change that was undone in that gap may still be at the standby.
 - **One set for all old batches.** `RecentChanges` dropped it only as a whole. Twenty minutes into a backlog of five, an heir would have sent four times too much.
 - **Terms that change with no pause in shipping.** A trail that began at the local copy could then begin just where the standby stood, with the old terms.
-- **An heir takes every position before its seal for its own.** So it cannot tell that the standby has another history there. An owner that serves unconfirmed therefore keeps the old condition.
+- **An heir took every position before its seal for its own,** so it could not tell that the standby had another history there. It now [knows its owner's runs](../bugs/holes-beside-the-vote.md). An owner that serves unconfirmed keeps the old condition.
 
 ## The price
 
