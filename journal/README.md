@@ -237,10 +237,12 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [H15: a request to an emptied volume stalled](bugs/h15-request-stalls-in-a-rejoin.md)
 - [H15: a second copy refused an occupied file in silence](bugs/h15-silent-refusal.md)
 - [H16: with etcd down, a stall used up a neighbour for good](bugs/h16-stall-uses-up-a-neighbour.md)
+- [N200: after half a rollback, `rejoin` called a sound disk old](bugs/half-a-rollback-passes-for-an-old-disk.md)
 - [Half a rollback could be served, and its snapshots lost](bugs/half-a-rollback.md)
 - [`status` promised handovers that a lost host did not get (N21, N98)](bugs/handover-promised-before-mirrors.md)
 - [N157: an heir that was still applying trims never served](bugs/heir-hangs-after-many-trims.md)
 - [A full history passed `history.size` between two checks](bugs/history-passes-its-size.md)
+- [Seven holes beside the vote](bugs/holes-beside-the-vote.md)
 - [`qemu-img convert` of an export left out flushed writes](bugs/holes-inside-a-sector.md)
 - [A block that was being written in part escaped the comparison of copies](bugs/hot-block-escapes-the-comparison.md)
 - [One hung standby disk hung `promote --at` and `rollback`](bugs/hung-standby-disk-hangs-going-back.md)
