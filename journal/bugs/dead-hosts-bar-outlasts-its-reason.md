@@ -20,3 +20,12 @@ At a start, the node that gives the word tells of an heir. So the bar stays with
 
 **A second look at `start_unconfirmed`.** An owner that restarts alone cannot tell "no rejoin yet" from "rejoined, handed over, and etcd has gone back". If the leader lifted the bar,
 that owner would either serve old data or wait for `confirm`, which the setting exists to avoid. Neither is better than a `restore`, so nothing was changed.
+
+## The rest
+
+There is [no bar before the rejoin](../decisions/promoted-site-hands-over.md) any more. An owner claims its shard at every start, so `start_unconfirmed` needs none either.
+
+A switchover's stop is no bar: the heir inherits it, and `switchover --cancel` ends it there. The heir does not inherit the command's own number, so that run of it promotes nothing.
+A cancellation that comes before the heir has started must be repeated. Only the key of a dead host that ran 0.2.0 is left.
+
+**Tests.** `HandoverBeforeTheRejoin.*`, `HandoverAmidASwitchover.*`.

@@ -24,4 +24,6 @@ a shard that it does not export. Their devices are mapped, the target is not sta
 
 **Test.** `test_a_database_that_no_host_claims_is_listed_as_unserved`.
 
-**Left.** The database stays parted: `AFailoverKeepsADatabaseOnOneHost`.
+**Later.** Clients follow `exports` through handovers anyway, so a promotion now takes a node that holds the cut of all those shards, if there is one. Otherwise `move` brings them together, also before the rejoin.
+
+**Test.** `Failover.KeepsADatabaseOnOneHost`.

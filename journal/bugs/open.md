@@ -54,17 +54,16 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Bug | Test |
 |---|---|---|
 | N78 | `move`, `switchover` and `rollback` [stop databases, and then wait](commands-stop-mail-without-etcd.md), if the source's etcd fails just after they have tried it. | `test_a_switchover_is_cancelled_though_the_sources_etcd_has_failed_since` |
-| N113 | A failover can put a database's two shards [on two hosts](n25-split-database-on-both-hosts.md). Neither starts it, and it cannot be moved until the rejoin. | `test_a_failover_keeps_a_database_on_one_host` |
 | N125 | A dead host's handover that falls [within a reload that moves its copy](move-beside-a-reload.md) leaves the shard unserved. | `test_a_host_that_dies_within_a_reload_that_moves_its_copy_is_handed_over` |
 | N127 | [A switchover beside a reload](reload-beside-a-switchover.md) can give a shard to the copy that the reload is giving up, and nobody serves it. | `test_a_switchover_chooses_no_copy_that_a_reload_gives_up` |
 | N122 | After both sites restart, as in an upgrade, [all mail waits for `confirm`](waits-that-the-site-cannot-end.md) if one of two standby nodes is dead. | `test_a_source_serves_after_a_restart_with_a_dead_standby_node` |
 | N36 | A superblock that was [copied with reflinks](journal-shares-its-blocks.md) stops its shard while no block at all is free. | `test_a_shard_outlasts_a_full_disk_after_its_superblock_was_copied` |
 | N59 | A source node's first start after the upgrade [fails on a full XFS](no-start-on-a-full-xfs.md). | `test_an_upgraded_source_node_starts_on_a_full_xfs` |
-| N38 | [A dead host's shard](dead-hosts-bar-outlasts-its-reason.md) is never handed over if the host died before a rejoin with `start_unconfirmed`, in a switchover that was then cancelled, or with a bar that 0.2.0 wrote. | `test_a_host_that_may_start_unconfirmed_is_handed_over_after_the_rejoin` |
+| N38 | [A dead host's shard](dead-hosts-bar-outlasts-its-reason.md) is never handed over if 0.2.0 wrote its bar. | None yet |
 | K35 | By reading, a reload that removes a shard [waits on the loop](u06-role-changes-block-the-loop.md) for its store's jobs. A copy that takes an adopted file reads a folder there. All the node's shards wait, for ever on a hung disk. | `test_a_copy_takes_an_adopted_file_off_the_loop` |
 | K37 | With the link down, writes wait for `confirm` after the whole site restarts. That must stay: it may have been deposed. | None: no fix can exist |
 | K36 | A host's requests wait if both its mirrors and the source's etcd are down, even while the link is up. | `test_a_host_writes_without_its_mirrors_and_etcd` |
-| K63 | There is no handover before a rejoin ends, nor in a site of two nodes while the link is down or behind. No third copy is made. | None yet |
+| K63 | There is no handover in a site of two nodes while the link is down or behind. No third copy is made. | None yet |
 | K44 | A node's crash within [the freeze of a growth](growth-hangs-the-mapper.md) gives that kernel device errors instead of a pause. | `test_a_device_waits_through_a_crash_as_it_grows` |
 | K43 | A node that 0.1.0 started on an empty disk, and that was stopped at once, [waits for the file that its log names](upgrade-with-a-lost-disk.md) after the upgrade, and is not called lost. | `test_a_disk_that_was_lost_just_before_the_upgrade_is_called_lost` |
 | K42 | [Sixty hosts that start on four cores](g08-redial-storm.md) take over 2 min. | `test_sixty_hosts_start_on_four_cores` |
@@ -121,7 +120,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N196 | On one machine that the peak fills, the source [takes a third more processor time](../measurements/lane-cut-and-vote-together.md) than on 32d0a8a7, and holds 102,000 to 123,000 writes a second, where that held 145,000. | None: see the benchmark |
 | K60 | [A rollback's room](../decisions/rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
 | K40 | [A promotion that was killed](refused-promotion-stops-the-history.md) leaves the history without new points for ten minutes. | `AKilledPromotionDoesNotStopTheHistory` |
-| N159 | A promoted site [makes no points](promoted-site-keeps-no-past.md) until the rejoin. | None yet |
+| N159 | A promoted site [makes no point or snapshot](promoted-site-keeps-no-past.md) of a shard whose second copy is down. | None yet |
 | N161 | Adding a host ends a good copy before its successor exists, in either site. | None yet |
 | N162 | A copy that was given up keeps its disk for good, and nothing names it. | None yet |
 | K22 | With `source_copies = 1`, [a rebuilt source node](source-snapshot-on-one-copy.md) regains no second copies of snapshots or points. `status` warns of it. | `RegainedAtASource.NotByACopyThatIsNotFedAndTheStatusSaysSo`, an ordinary test of the warning |

@@ -9,6 +9,8 @@ The backup reads the other site only once that has an image, so a chain goes on 
 
 **Rejected:** asking the second copies whether they take cuts. A local copy keeps its last image for a while after the rejoin, so a snapshot could have been of a stale cut.
 
-**Left:** the history still gains no points there. While a shard's second copy is down, no snapshot of that shard can be made. With one standby copy there is none (N83).
+**Points:** the second copies make them as a standby does, and the owners regain them. Once the other site has committed, no later cut tells their age, so they end by time alone, like an earlier epoch's.
 
-**Tests:** `tests/recovery/test_promoted_site.py`. The simulator's runs take their snapshots there too.
+**Left:** while a shard's second copy is down, no snapshot or point of that shard can be made. With one standby copy there is none (N83).
+
+**Tests:** `tests/recovery/test_promoted_site.py`, `PromotedPoints.*`. The simulator's runs take their snapshots there too.
