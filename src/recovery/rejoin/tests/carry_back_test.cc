@@ -2,6 +2,8 @@
 #include "rejoin/carry_back.h"
 
 #include "admin/detachment.h"
+#include "admin/move.h"
+#include "group/placement.h"
 #include "restore/restoration.h"
 #include "simulator/tests/scenario.h"
 #include "simulator/way_back.h"
@@ -27,6 +29,8 @@ Bytes incompressible(std::uint64_t seed) {
 class CarryBack : public testing::Test {
  protected:
   using Contents = std::map<std::string, Bytes>;  // By shard, of its volume "SHARD.new".
+
+  explicit CarryBack(const Shape& shape = kTwoShards) : cluster(1, shape) {}
 
   void SetUp() override {
     ASSERT_OK(cluster.start(kLight));
@@ -65,8 +69,10 @@ class CarryBack : public testing::Test {
     Contents contents;
     admin::Desk desk = cluster.desk();
     for (const auto& [shard, content] : last) {
+      const group::Placement placement(cluster.config(), cluster.oracle().epoch(),
+                                       cluster.config().shards.at(shard));
       const auto volume =
-          cluster.hosts().node(home(shard, "west"))->open(fmt::format("{}.new{}", shard, suffix));
+          cluster.hosts().node(placement.owner())->open(fmt::format("{}.new{}", shard, suffix));
       contents[shard] = volume ? "" : volume.error().message;
       for (std::uint64_t at = 0; volume && at < kSize; at += kMiB) {
         contents[shard] +=
@@ -159,11 +165,29 @@ class CarryBack : public testing::Test {
     ASSERT_OK((*file)->write(100 * kKiB, "rot"));
   }
 
-  Cluster cluster{1, kTwoShards};
+  Cluster cluster;
   const Contents last{{"s0", incompressible(1)}, {"s1", incompressible(2)}};
   Contents older;
   std::function<bool()> is_over = [] { return false; };  // Then the command dies too.
 };
+
+class CarryBackToAnHeir : public CarryBack {
+ protected:
+  CarryBackToAnHeir()
+      : CarryBack({.east_nodes = 2, .west_nodes = 2, .shards = 2, .source_copies = 2}) {}
+};
+
+TEST_F(CarryBackToAnHeir, BringsTheLastWrites) {
+  cluster.oracle().expect_handover(true);
+  admin::Desk desk = cluster.desk();
+  auto plan = admin::plan_move(desk, "west", {.names = {"s0"}});
+  ASSERT_OK(plan);
+  ASSERT_OK(admin::carry_out(desk, *plan,
+                             {[](const std::string&) {}, [](const auto&...) { return Status{}; }}));
+  cluster.run_for(1s);
+  ASSERT_OK(carry());
+  EXPECT_EQ(attached(), "last");
+}
 
 class CarryBackStep : public CarryBack, public testing::WithParamInterface<int> {};
 
