@@ -8,17 +8,13 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N193 | By reading: [a handover by plain `confirm`](../reviews/changed-with-the-vote.md) rests on one vote. If the heir then dies and etcd is put back, the other two voters let the old owner serve without the heir's writes. The vote brought this. | None yet |
-| N194 | By reading: [a blank disk skips the vote](../reviews/changed-with-the-vote.md). After a handover that the standby has not heard of, with etcd emptied and its peers out of reach, it could serve empty volumes. | None yet |
-| N195 | By reading: a node that has [lost its file `owners`](../reviews/changed-with-the-vote.md) takes that for an upgrade, and votes at once. And `confirm --trust-etcd` passes over a vote for a later owner that it can see. | None yet |
-| N186 | By reading: a replaced host's [stale layout](old-host-shrinks-the-image.md) that only lacks a later volume or restore is still taken by the standby, until the right host calls. | None yet |
-| N187 | By reading: [an heir](../decisions/heir-ships.md) takes any position of the standby before its seal for its own. A site that went back as a whole, was told `confirm`, and lost a host in the same outage would overwrite the standby unwarned. | None yet |
 | N177 | By reading: a host that missed the reload [ships under its old hello](cuts-outrun-a-new-shard.md) after its database gained a volume in another old shard. If that shard is left behind and the source is lost before the host polls, the rest passes for whole. | None yet |
 | N149 | Where clients write, as on a promoted site, [a full disk](full-disk-ends-a-snapshot.md) still ends the oldest named snapshot on that copy, since writes may not wait for it. | None: it is the chosen trade |
 | K26 | Under a plain name, [a dead client's delayed write](../decisions/who-may-write.md) can still land through a proxy, if its successor is behind one too, has only read or has left. The node cannot tell, and `@exclusive` ends it. | None: no fix can exist |
 | K16 | [Another group's folder](shard-of-another-group-is-promoted.md) passes if nobody who answers contradicts it: one from before the upgrade, or a promoted trial's beside an empty etcd. | None yet |
 | K10 | A site's only machine, or a host that was told `confirm`, [answers unnoted](../decisions/receipts.md), so a reset to a disk snapshot loses its writes. A site's only node can lose 3 s. | None: no fix can exist |
 | N153 | A deposed source can still be [confirmed by a standby that has forgotten](w33-unconfirmed-source.md): through an old disk beside an emptied etcd, or if the source's etcd was emptied too. | None yet |
+| N193 | By reading: [a handover by `confirm`](holes-beside-the-vote.md) rests on one vote. If the heir then dies and etcd is put back, the other two voters let the old owner serve without the heir's writes. | None: it is the chosen trade |
 | K18 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) within one cut break the order. No fix can exist. | `test_clock_faults_that_cancel_break_no_order`, whose seeds show it only on some commits |
 | K17 | `restore --yes` and `rollback` [keep other databases' writes](w35-restore-and-dependent-writes.md) that depended on the lost ones. No fix can exist. | `test_a_rollback_keeps_the_order_across_databases` |
 
@@ -136,7 +132,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K72 | [Looser than they were](../reviews/changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. No test shows that `Ownership::pester` catches a real stale owner. |
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
 | K75 | Looser than they were: the simulator skips its check of a disaster beside a standby node that cannot run and an etcd that has restarted, and its check of recovery if everything has forgotten the last promotion. No test has a slow unmirrored host that asks its peers for receipts, or shows that a repair mends a point. `restore-backup`, freezes and writes of over a quarter of the journal are in no random run. etcd 3.5 was not tried. |
-| K76 | [Ten tests are looser](../reviews/changed-with-the-vote.md) since the lane, the new cut and the vote. One steps round a turn just after the start that gets no point of the history. Scenarios that name no `move_after` still use 15 s. |
+| K76 | [Ten tests are looser](../reviews/changed-with-the-vote.md) since the lane, the new cut and the vote. One steps round a turn just after the start that gets no point of the history. |
 | K77 | The simulated operator can get stuck: if the source's etcd goes back and an interrupted reload removes a stopped node, it repeats the reload, and never gives the `confirm --trust-etcd` that `status` asks for. Seed 550119 showed it on a draft. |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached has not been shown to fit 25 min. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |
