@@ -1,1 +1,1 @@
-tidemark_subsystem(USES tm_wire)
+tidemark_subsystem(USES tm_wire TESTS_USE tm_fake)

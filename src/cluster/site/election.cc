@@ -147,6 +147,10 @@ void Election::read() {
     const bool is_free =
         entry->value.empty() || entry->value == node_ || now >= free_at || now < seizes_until_;
     if (is_free && now >= abstain_until_) return write();
+    if (entry->value == node_ && leader_.empty() && now < leader_settled_at_) {
+      // It has resigned, and the others would still give it time to settle.
+      env_.etcd.compare_and_swap(kKey, revision_, "", [](const auto&) {});
+    }
     events_.on_look();
     if (entry->value != leader_) learn(entry->value == node_ ? "" : entry->value);
     is_watchful_ = now >= silent_from_;

@@ -45,6 +45,16 @@ void Hearsay::tell_predecessor(const std::string& node) {
   peer_.aim_at(node);
 }
 
+// A new leader gets its time to answer. All nodes lose the old one together, and would plead
+// together.
+bool Hearsay::pleads() {
+  const Nanos now = env_.clock.steady();
+  if (std::exchange(followed_, leader_.node()) != leader_.node()) {
+    next_plea_ = std::max(next_plea_, now + kFirstPleaInterval);
+  }
+  return now >= next_plea_;
+}
+
 void Hearsay::tick() {
   predecessor_.clear();
   timer_->set(kTick);
@@ -53,11 +63,11 @@ void Hearsay::tick() {
     plea_interval_ = kFirstPleaInterval;
     next_plea_ = now + plea_interval_;
   }
-  const bool pleads = now >= next_plea_;
-  if (!pleads && !election_.lacks_etcd()) return peer_.aim_at("");
-  if (std::exchange(was_told_, false) && !pleads) return ask();
+  const bool is_pleading = pleads();
+  if (!is_pleading && !election_.lacks_etcd()) return peer_.aim_at("");
+  if (std::exchange(was_told_, false) && !is_pleading) return ask();
   // Each new peer costs a handshake, and a whole site may be asking, so a large one moves on later.
-  const std::string& spared = pleads ? leader_.node() : node_;
+  const std::string& spared = is_pleading ? leader_.node() : node_;
   const bool is_due = now / kTick % (1 + std::ssize(site_nodes_) / kCallsInTick) == 0;
   if (is_due || peer_.node().empty() || peer_.node() == spared) last_asked_ = next_peer(spared);
   peer_.aim_at(last_asked_);
@@ -75,7 +85,7 @@ std::string Hearsay::next_peer(const std::string& spared) const {
 
 void Hearsay::ask() {
   proto::Question question;
-  if (env_.clock.steady() >= next_plea_) question.set_unreachable_leader(leader_.node());
+  if (pleads()) question.set_unreachable_leader(leader_.node());
   question.set_has_taken_the_lead(peer_.node() == predecessor_ && leader_.node() == node_);
   peer_.send(wire::pack(question));
 }

@@ -25,6 +25,7 @@ class Hearsay {
 
  private:
   void tick();
+  bool pleads();
   std::string next_peer(const std::string& spared) const;
   void ask();
   void on_question(wire::CallerId caller, const proto::Question& question);
@@ -35,6 +36,7 @@ class Hearsay {
   const std::set<std::string>& site_nodes_;
   Election& election_;
   const env::Dialer& leader_;
+  std::string followed_;  // When pleads() last looked.
   std::string last_asked_;
   std::string predecessor_;  // Until the next tick.
   bool was_told_ = false;    // Since the last tick.

@@ -1,0 +1,67 @@
+#include "site/membership.h"
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "fake/world.h"
+#include "wire/record.h"
+
+namespace tidemark::site {
+namespace {
+
+// A large site on a crowded network, where a call takes long to be answered.
+class LargeSite : public testing::Test {
+ protected:
+  LargeSite() {
+    Members members{.site = "east"};
+    for (int index = 0; index < 60; ++index) members.nodes.insert(fmt::format("east-{}", index));
+    for (const std::string& name : members.nodes) {
+      fake::Machine& machine = world.add_machine(name, "east");
+      machine.timing().network = 300ms;
+      world.run_for(17ms);
+      auto on_leader = [this, name] {
+        if (nodes.at(name)->leader() == name) leaders.push_back(name);
+      };
+      nodes[name] =
+          std::make_unique<Membership>(machine.env(), name, members, wire::first_record("east"),
+                                       Membership::Events{[] {}, on_leader, [](auto&) {}});
+    }
+    world.run_for(10s);
+  }
+
+  bool do_all_follow() const {
+    return std::ranges::all_of(std::views::values(nodes), [this](const auto& node) {
+      return node->leader() == leaders.back() && node->problem().empty();
+    });
+  }
+
+  fake::World world;
+  std::vector<std::string> leaders;
+  std::map<std::string, std::unique_ptr<Membership>> nodes;
+};
+
+TEST_F(LargeSite, ALeaderThatResignsIsSoonReplacedThoughItWasNew) {
+  for (int round = 0; round < 3; ++round) {
+    nodes.at(leaders.back())->resign();
+    const std::size_t before = leaders.size();
+    ASSERT_TRUE(world.run_until([&] { return leaders.size() > before; }, 1500ms)) << round;
+    world.run_for(5s);
+  }
+}
+
+TEST_F(LargeSite, ALongTimeWithNoLeaderSetsOffNoStormOfThem) {
+  for (int round = 0; round < 3; ++round) {
+    const std::string lost = leaders.back();
+    const std::size_t before = leaders.size();
+    nodes.erase(lost);
+    world.machine(lost).power_cut();
+    world.run_for(12s);
+    EXPECT_EQ(leaders.size(), before + 1) << round;
+    EXPECT_TRUE(do_all_follow()) << round;
+  }
+}
+
+}  // namespace
+}  // namespace tidemark::site
