@@ -105,3 +105,11 @@ The three shards most often behind with a cut were, in seven cases of nine, on m
 **What stands between the system and its limit.** The machines still mostly wait. A write is at 1.2 to 1.7 times a bare round trip on half of the hosts, and at 1.5 to 2.1 on 90%. The busiest host's p99 is at 12 to 39 times its own round trip's.
 A cut is at 2.5 to 3 times its limit, and at 2.7 to 3.8 at p99. At p50, 80 to 90 ms pass until half of the shards hold it, the survey included. The slower half adds 26 to 47 ms, and the commit 8 to 12.
 At p99 the last tenth of the shards adds about 100 ms: a cut waits for its slowest shard. These runs do not tell how much of the first 80 ms is the survey's.
+
+## Commit 3833b579, at real size and with faults
+
+Three questions are left that one machine cannot answer, since its cores are full at this rate:
+
+1. Does the peak hold on 800 sparse volumes of 1 TiB and more, with scattered writes, local copies and a history? What limits it?
+2. What does the loss of a source host, or of a standby node, cost at the peak?
+3. What do the busiest host's writes wait for, and where does a cut's time go, without the survey's own?
