@@ -113,3 +113,79 @@ Three questions are left that one machine cannot answer, since its cores are ful
 1. Does the peak hold on 800 sparse volumes of 1 TiB and more, with scattered writes, local copies and a history? What limits it?
 2. What does the loss of a source host, or of a standby node, cost at the peak?
 3. What do the busiest host's writes wait for, and where does a cut's time go, without the survey's own?
+
+The method is as above, but for 40 s at the peak, volumes of 1 TiB, and a history of an hour. The disks are ext4 without a journal, and the volumes start empty, so what was written fits in memory.
+**The machines were far more crowded than before:** other tenants took 0.3 to 0.8 cores from the median source, and 1.4 to 2.3 at 90%. Do not compare these figures with those above.
+Each row is one run, in the order made. Every promoted image passed with every answered write, and no audited lag was understated.
+
+| Run; ms | A write's p50; p99 on half of the hosts | On 90% | On the last | Limit: a round trip, half | Lag p50; p99 |
+|---|---|---|---|---|---|
+| Calm, 45 s, with probes | 6.4; 28 | 18; 189 | 419; 7,100 | 4.1; 24 | 7,900; 9,900 |
+| The same, 40 s | 6.1; 21 | 20; 127 | 57; 11,400 | 3.7; 21 | 3,100; 7,400 |
+| Calm, 64 MiB, no history, 35 s | 6.6; 29 | 25; 260 | 50; 4,700 | 4.6; 29 | 380; 1,050 |
+| A source host is lost | 4.4; 13 | 14; 96 | 4,600; 8,100 | 2.9; 14 | 390; 1,500 |
+| A standby node is lost | 5.2; 20 | 15; 107 | 6,000; 15,300 | 3.3; 19 | 220; 760 |
+| Scattered pages, 60 s | 7.2; 49 | 36; 2,000 | 820; 40,500 | 4.7; 28 | 14,400; 46,800 |
+| 100,000 a second, 64 MiB, no history, 35 s, with probes | 5.4; 23 | 14; 84 | 29; 157 | 4.1; 22 | 3,000; 10,600 |
+
+A lag's limit is still 45 ms, and 110 at p99. At the peak, the slowest client fell seconds behind in every run. Up to 1.2% of the group's writes stayed unsent, and 4% with scattered pages.
+
+| Of four cores: half; 90% of the machines | Source | Standby | Source, scattered | Standby, scattered |
+|---|---|---|---|---|
+| The node computes | 0.28; 0.40 | 0.57; 0.64 | 0.34; 0.46 | 0.46; 0.55 |
+| Its system calls, for the disk and to send | 0.35; 0.46 | 0.54; 0.66 | 0.57; 0.89 | 1.3; 1.5 |
+| Taken by other tenants | 0.32; 1.4 | 0.36; 0.80 | 0.57; 2.0 | 0.23; 0.63 |
+| Idle, while the disk works | 0.15; 0.21 | 0.33; 0.35 | 0.22; 0.29 | 0.13; 0.17 |
+| Idle | 2.1; 2.6 | 1.6; 1.8 | 1.3; 2.0 | 1.1; 1.3 |
+| Share of the time that the disk is busy, % | 42; 58 | 52; 64 | 54; 70 | 55; 70 |
+
+The first two columns are from the run that lost a source host.
+
+### Size costs little, and scattering breaks the peak
+
+The wrong guess was that the first two runs showed the cost of size. The two with a fault had the same size, and the lag of small volumes.
+But the mail load keeps a database's new pages within 2 MiB. So one run had 129,000 of its writes a second, and 21,000 pages of `scatter.py` over six more volumes of 1 TiB on each host.
+**The lag then rose by a second each second, to 50 s,** five shards were left behind, and the busiest host's writes were slowed for 31 s. All 1.26 million pages were right afterwards.
+The time went to the kernel: the standbys' system calls took 2.5 times as long, while their disks wrote a fifth less.
+Four copies at the source stopped with "No space left on device" from a sync, though every disk had 16 GB free afterwards. ext4's reservations around each lone page are a guess at both.
+
+### A lost machine
+
+It was cut off, and lost power a second later. It was neither a leader nor a member of etcd.
+
+| | A source host | A standby node |
+|---|---|---|
+| The lag's peak | 2.1 s; up to 0.7 before the loss | 1.4 s, and about 0.5 in the 7 s after the loss |
+| Until its volumes took writes | 7.2 s | |
+| The slowest write in the 10 s before; after: the median host | 22; 19 ms | 34; 34 ms |
+| The same, on the worst host but the busiest | 614; 331 ms | 266; 1,393 ms |
+
+The other hosts' slowest writes cannot be told from this day's noise. The heir's was 11 ms, for its own volumes.
+
+### The busiest host waits for its client's depth
+
+One log volume has 59% of that host's 13,600 writes a second, and the load keeps at most 64 in flight on a volume. A write was in flight for 8 ms, which allows 8,000 a second: just the mean rate, and two thirds of a surge's.
+So the queue was full for 28 to 44 s of a run. At 100,000 a second it was full for 0.3 s, and that host's p99 was 10 ms.
+About 6 of the 8 ms passed in the node. A sync took 1 ms at p50, and a mirror's answer about 2.5 to 3. The feeder has one exchange open at a time, so a write waits for the rest of one, and then for its own.
+
+### A cut waits for its slowest shard
+
+`probes.py` timed each step, with no survey. These are the 274 cuts of the last run's first 8.5 s, after which its leader gave up.
+
+| Age of the median cut, ms | Half of the shards | 90% | The last |
+|---|---|---|---|
+| The source has fixed its position | 16 | 41 | 104 |
+| It is compressed and sent | 19 | 48 | 116 |
+| It has reached the standby's copies | 45 | 94 | 187 |
+| It is durable there | 50 | 114 | 205 |
+| It, or a later one, is proposed to etcd | | | 255 |
+| Committed | | | 279 |
+
+The committed cut's age was 305 ms at p50, and the surveys reported 308: they add next to nothing. The median shard is close to the limit.
+The last ones were most often two hosts that had lost 2.5 cores each, and then two standby nodes. This does not split the 114 to 134 ms of the quieter day above.
+
+### A starved leader stops the commits
+
+In all three runs with probes the source's leader gave up the lead, as "too slow for any node to follow its clock". It had lost 1.3 to 2.6 cores to other tenants, and in the other runs 0.1 to 0.8.
+So these runs cannot tell the probes' cost from a starved leader's. The first also had a standby node that had lost 2.2 cores, which was then replaced.
+In the last run the second leader gave up too. Then nodes that could not reach the leader asked others to lead, and **17 nodes led within 7 s**. No cut was committed for 8 s, and then for 13 s.

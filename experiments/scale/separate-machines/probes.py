@@ -1,5 +1,7 @@
 """Times each step of every cut, and every sync and frame to a mirror, with the kernel's uprobes.
 
+Compare with a run that has none: what they cost a crowded machine is not known.
+
 Usage: probes.py find TIDEMARK >PROBES, with the program before it is stripped.
        probes.py start TIDEMARK <PROBES, as root on each machine. Later: probes.py stop >steps.json
 
@@ -22,10 +24,11 @@ PROBES = {  # The function, its object, and the numbers that it is called with.
     "arrived": ("ship::Receiver::take(", "%si", f"+80({AFTER}(%dx))"),
     "journaled": ("ship::Inbox::append(", "%di", "+80(%r8)"),
     "durable": ("ship::Inbox::take_as_durable(", "%di", "+80(%dx)"),
-    "proposed": ("site::StoredRecord::swap_in_its_format(", "%di", "+32(+32(%si))"),
+    "proposed": ("wire::Register<tidemark::wire::SiteRecord>::swap_in_its_format(", "%di",
+                 "+32(+32(%si))"),
     "committed": ("ship::Inbox::on_record(", "%di", "+32(+32(%si))"),
-    "frame": ("mirror::Link::send(", "%di"),
-    "ack": ("mirror::Link::on_ack(", "%di"),
+    "frame": ("mirror::Link::pump(", "%di"),
+    "ack": ("mirror::Link::on_ack(", "%si"),
     "launch": ("store::Syncer::launch(", "%di"),
     "land": ("store::Syncer::land(", "%di"),
 }

@@ -10,12 +10,13 @@ from pathlib import Path
 
 DEPTH = 64  # The most that the load has in flight on a volume.
 SLICE_NS = 50 * 10**6
+NEVER = 2**63 - 1
 
 volumes = defaultdict(list)
 for path in sys.argv[1:]:
     for sent, answered, volume in struct.iter_unpack("<qq6xH8x", Path(path).read_bytes()):
         volumes[volume].append((sent, answered))
-writes = max(volumes.values(), key=len)
+writes = [one for one in max(volumes.values(), key=len) if one[1] != NEVER]
 print(f"the busiest volume has {len(writes) / sum(map(len, volumes.values())):.0%} of the writes")
 in_flight: list[int] = []
 slices = defaultdict(list)

@@ -10,7 +10,7 @@ from collections import defaultdict
 from pathlib import Path
 
 Calls = list[list[float]]  # A time on the common clock, and the call's numbers.
-WARM_UP = 8  # Seconds from the first line of `clock` until the peak.
+WARM_UP = 5  # Seconds from the first line of `clock` until the peak.
 
 
 def quantile(values: list[float], share: float) -> float:
@@ -38,15 +38,16 @@ class Run:
                 return at + early + (late - early) * (at - first) / (last - first)
 
             for name, objects in json.loads((folder / "steps.json").read_text()).items():
-                for calls in filter(None, objects.values()):
+                for calls in (calls for calls in objects.values() if calls):
                     self.steps[name].append(
                         (folder.name, [[common(at), *numbers] for at, *numbers in calls]))
                     if name == "numbered":
                         times |= {time: common(time / 1e9) for _, time in calls}
         self.moments = {number: times[time] for _, calls in self.steps["fixed"]
                         for _, number, time in calls if time in times}
+        newest = max(calls[-1][1] for _, calls in self.steps["committed"])
         self.cuts = sorted(number for number, moment in self.moments.items()
-                           if self.began < moment < self.ended)
+                           if self.began < moment < self.ended and number <= newest)
 
     def ages(self, calls: Calls, is_next_cut: bool) -> list[float]:
         """Of each cut, when this object first had that or a later one."""
@@ -65,6 +66,8 @@ class Run:
 
 
 def print_step(title: str, shards: list[tuple[str, list[float]]]) -> None:
+    if not shards:
+        return
     by_cut = list(zip(*(ages for _, ages in shards)))
     cells = [in_ms([quantile(list(ages), share) for ages in by_cut], 0.5, 0.99)
              for share in (0.5, 0.9, 1)]
