@@ -14,10 +14,11 @@ class StandIn {
     ship::Terms terms;
     std::vector<std::string> standby_nodes;
     std::vector<std::string> peers;  // That keep its notes.
-    std::string local_copy;          // Empty if it has none, or if that is the standby.
+    std::string local_copy;          // Empty if it has none. It may be the standby too.
     std::string owner;
     std::set<std::string> companions;  // As in group/companions.h, if it has a local copy.
     std::string third_voter;           // Likewise.
+    std::string extra_copy;            // While a copy moves. A seal may name it as the heir.
   };
 
   // `seal` has been read from etcd. `on_end` is SealWatch's.
@@ -38,6 +39,7 @@ class StandIn {
   const env::Clock& clock_;
   Nanos began_at_ = clock_.steady();
   std::string local_copy_;
+  bool has_rejoined_ = true;  // Or else the local copy is the standby.
   ship::VolumeSizes volumes_;
   Lsn end_;
   SealWatch watch_;
