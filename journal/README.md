@@ -504,6 +504,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A starved standby copy kept the stream, and held the whole image back](bugs/starved-copy-keeps-the-stream.md)
 - [`status` buried the wait for `confirm` (K37)](bugs/status-buries-the-wait-for-confirm.md)
 - [An old owner that stepped down zeroed an adopted file](bugs/stepping-down-wipes-an-adopted-file.md)
+- [N201: seventeen leaders in seven seconds](bugs/storm-of-leaders.md)
 - [N155: status promised survival to a group with no local copies](bugs/survival-without-handovers.md)
 - [`survives_one_loss` was true with one machine ailing](bugs/survives-one-loss-with-an-ailing-machine.md)
 - [After an interrupted switchover, all new writes lay on one disk (N7)](bugs/switchover-leaves-one-copy.md)
