@@ -61,6 +61,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Cuts that are placed afterwards](decisions/placing-cuts.md)
 - [Problem codes](decisions/problem-codes.md)
 - [What "promotable" must know](decisions/promotable.md)
+- [A promoted site hands shards over](decisions/promoted-site-hands-over.md)
 - [Deciding a promotion once](decisions/promotion.md)
 - [Reads on several cores](decisions/reads.md)
 - [Testing with other people's software](decisions/real-software.md)
