@@ -62,6 +62,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Cuts that are placed afterwards](decisions/placing-cuts.md)
 - [Problem codes](decisions/problem-codes.md)
 - [What "promotable" must know](decisions/promotable.md)
+- [A promoted site hands shards over](decisions/promoted-site-hands-over.md)
 - [Deciding a promotion once](decisions/promotion.md)
 - [Reads on several cores](decisions/reads.md)
 - [Testing with other people's software](decisions/real-software.md)
@@ -238,10 +239,12 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [H15: a request to an emptied volume stalled](bugs/h15-request-stalls-in-a-rejoin.md)
 - [H15: a second copy refused an occupied file in silence](bugs/h15-silent-refusal.md)
 - [H16: with etcd down, a stall used up a neighbour for good](bugs/h16-stall-uses-up-a-neighbour.md)
+- [N200: after half a rollback, `rejoin` called a sound disk old](bugs/half-a-rollback-passes-for-an-old-disk.md)
 - [Half a rollback could be served, and its snapshots lost](bugs/half-a-rollback.md)
 - [`status` promised handovers that a lost host did not get (N21, N98)](bugs/handover-promised-before-mirrors.md)
 - [N157: an heir that was still applying trims never served](bugs/heir-hangs-after-many-trims.md)
 - [A full history passed `history.size` between two checks](bugs/history-passes-its-size.md)
+- [Seven holes beside the vote](bugs/holes-beside-the-vote.md)
 - [`qemu-img convert` of an export left out flushed writes](bugs/holes-inside-a-sector.md)
 - [A block that was being written in part escaped the comparison of copies](bugs/hot-block-escapes-the-comparison.md)
 - [One hung standby disk hung `promote --at` and `rollback`](bugs/hung-standby-disk-hangs-going-back.md)
@@ -503,6 +506,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A starved standby copy kept the stream, and held the whole image back](bugs/starved-copy-keeps-the-stream.md)
 - [`status` buried the wait for `confirm` (K37)](bugs/status-buries-the-wait-for-confirm.md)
 - [An old owner that stepped down zeroed an adopted file](bugs/stepping-down-wipes-an-adopted-file.md)
+- [N201: seventeen leaders in seven seconds](bugs/storm-of-leaders.md)
 - [N155: status promised survival to a group with no local copies](bugs/survival-without-handovers.md)
 - [`survives_one_loss` was true with one machine ailing](bugs/survives-one-loss-with-an-ailing-machine.md)
 - [After an interrupted switchover, all new writes lay on one disk (N7)](bugs/switchover-leaves-one-copy.md)
