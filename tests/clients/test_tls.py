@@ -64,7 +64,8 @@ def test_a_backup_key_makes_a_full_and_an_incremental_backup_that_restore(group)
     volume.shutdown()
     operator = issue(group.dir, "alice", "operator")
     with_key(operator, f"restore-backup {second} --site east --yes", check=True)
-    assert connect(uris(operator, "exports --tls --site east")["db000.data"]).pread(SIZE, 0) == content
+    restored = connect(uris(operator, "exports --tls --site east")["db000.data"])
+    assert restored.pread(SIZE, 0) == content
 
 
 def test_each_key_opens_only_what_its_role_allows(group):
@@ -97,7 +98,8 @@ def test_each_key_opens_only_what_its_role_allows(group):
     no_key.mkdir(parents=True)
     for folder in foreign / "tls" / "nbd", no_key:
         (folder / "ca-cert.pem").write_bytes((group.dir / "tls" / "ca.crt").read_bytes())
-        done = run("nbdinfo", "--list", f"nbds://{host}:7404?tls-certificates={folder}", check=False)
+        done = run("nbdinfo", "--list", f"nbds://{host}:7404?tls-certificates={folder}",
+                   check=False)
         assert done.returncode != 0 and "db000" not in done.stdout + done.stderr
 
     with socket.create_connection((host, 7404)) as plain:
@@ -107,7 +109,8 @@ def test_each_key_opens_only_what_its_role_allows(group):
         for option, data in (LIST, b""), (GO, struct.pack(">I10sH", 10, b"db000.data", 0)):
             plain.sendall(b"IHAVEOPT" + struct.pack(">II", option, len(data)) + data)
             _, answered, kind, length = struct.unpack(">QIII", stream.read(20))
-            assert (answered, kind) == (option, TLS_REQUIRED) and b"db000" not in stream.read(length)
+            assert (answered, kind) == (option, TLS_REQUIRED)
+            assert b"db000" not in stream.read(length)
         plain.sendall(b"IHAVEOPT" + struct.pack(">II", EXPORT_NAME, 10) + b"db000.data")
         assert stream.read() == b""
 

@@ -133,7 +133,8 @@ def test_a_revocation_outlasts_an_outage_empty_disks_and_an_empty_etcd(lab):
     wait_until(lambda: "is the source" in lab.log("watch"), "a first status")
     lab.link("down")
     lab.stop("west")
-    assert "is not stored on west-0" in lab.tidemark("certs", "revoke", "leaver", site="east").stderr
+    said = lab.tidemark("certs", "revoke", "leaver", site="east")
+    assert "is not stored on west-0" in said.stderr
     wait_until(lambda: "is revoked" in lab.log("watch"), "its open channels to be closed")
     watch.kill()
 

@@ -28,7 +28,8 @@ class Prometheus:
         settings.write_text(json.dumps({
             "global": {"scrape_interval": "3s", "evaluation_interval": "1s"},
             "rule_files": [str(ALERTS)],
-            "scrape_configs": [{"job_name": "tidemark", "static_configs": [{"targets": targets}]}]}))
+            "scrape_configs": [{"job_name": "tidemark",
+                                "static_configs": [{"targets": targets}]}]}))
         lab.spawn("prometheus", "prometheus", f"--config.file={settings}",
                   "--web.listen-address=127.0.0.1:0", f"--storage.tsdb.path={lab.scratch}/series")
         self.port = int(wait_until(lambda: re.findall(r'"Listening on" address=127.0.0.1:(\d+)',
