@@ -7,6 +7,8 @@ namespace {
 // Short enough that the pages which checkpoints wrote meanwhile are still in the page cache.
 constexpr Nanos kRestBetweenRounds = 4s;
 constexpr int kPausePerStep = 3;  // As a multiple of what the step took.
+
+enum class Outcome : std::uint8_t { kUnfinished, kAllButHeads, kAll };
 }  // namespace
 
 DigestRefresher::DigestRefresher(env::Env env, env::Worker& worker, std::string folder,
@@ -31,16 +33,20 @@ void DigestRefresher::step() {
   }
   const std::shared_ptr<Volume> volume = due->second;
   const Sum root = volume->sums().root();
-  auto work = [&disk = env_.disk, folder = folder_, volume, root]() -> Result<bool> {
+  auto work = [&disk = env_.disk, folder = folder_, volume, root,
+               with_heads = refreshed_but_heads_[volume->serial()] == root]() -> Result<Outcome> {
     std::int64_t pages_left = TreeDigests::kPagesInStep;
-    TRY(TreeDigests(disk, folder, *volume, pages_left).refresh(root));
-    return pages_left > 0;
+    TreeDigests digests(disk, folder, *volume, pages_left);
+    TRY(digests.refresh(root, with_heads));
+    if (pages_left <= 0) return Outcome::kUnfinished;
+    return digests.has_left_heads_out() ? Outcome::kAllButHeads : Outcome::kAll;
   };
   auto after = [this, id = volume->id(), serial = volume->serial(), root,
                 is_last = std::next(due) == table.end(),
-                began = env_.clock.steady()](const Result<bool>& is_whole) {
-    if (is_whole.value_or(false)) refreshed_[serial] = root;
-    const bool moves_on = is_whole.value_or(true);
+                began = env_.clock.steady()](const Result<Outcome>& outcome) {
+    if (outcome == Outcome::kAll) refreshed_[serial] = root;
+    if (outcome == Outcome::kAllButHeads) refreshed_but_heads_[serial] = root;
+    const bool moves_on = outcome != Outcome::kUnfinished;
     if (moves_on && is_last) {
       next_ = {};
       return timer_->set(kRestBetweenRounds);

@@ -1,5 +1,6 @@
 // Keeps the volumes' remembered digests close behind their trees, so that a comparison finds little
-// to work out. It also gives them to trees that an earlier release stored. Loop thread only.
+// to work out. It also gives them to trees that an earlier release stored. Regions with a head wait
+// until their tree has stood still for a round. Loop thread only.
 #pragma once
 
 #include "store/volumes.h"
@@ -22,6 +23,7 @@ class DigestRefresher {
   std::string folder_;
   std::shared_ptr<Volumes> volumes_;
   Roots refreshed_;
+  Roots refreshed_but_heads_;
   VolumeId next_{};  // The volumes before it have had their turn in this round.
   std::unique_ptr<env::Timer> timer_;
   Lifetime lifetime_;

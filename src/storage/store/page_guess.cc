@@ -21,15 +21,21 @@ Result<std::vector<SumPage>> PageGuess::guess(const SumTree::Node& node, const S
   std::vector<SumPage> guesses{found, earlier->page, {}, {}};
   guesses.back().fill(kNoSumYet);
   for (std::uint64_t index = 0; index < kSumsInPage; ++index) {
-    SumTree::Node rival = node.child(found, index);
+    const SumTree::Node rival = node.child(found, index).with({});
     for (const bool slot : {false, true}) {
       const auto held = tree_.read_slot(rival, slot);
       TRY(held);
-      if (held->page == SumPage{}) continue;
-      for (const Sum entry : {held->entry, kKnownZeroes}) {  // A trim may have ended the page.
-        rival.entry = entry;
+      std::vector<Sum> entries;
+      // A trim may have ended the page.
+      if (held->page != SumPage{}) entries = {held->entry, kKnownZeroes};
+      if (rival.level == 2) {
+        const auto head = tree_.read_slot(rival.as_head(), slot);
+        TRY(head);
+        if (head->page != SumPage{}) entries.push_back(head->entry);
+      }
+      for (const Sum entry : entries) {
         for (SumPage& page : guesses) {
-          if (compare(rival, node.child(page, index)) > 0) page[index] = entry;
+          if (compare(rival.with(entry), node.child(page, index)) > 0) page[index] = entry;
         }
       }
     }
@@ -39,6 +45,9 @@ Result<std::vector<SumPage>> PageGuess::guess(const SumTree::Node& node, const S
 
 std::strong_ordering PageGuess::compare(const SumTree::Node& one, const SumTree::Node& other) {
   if (one.entry == other.entry || vain_looks_ > kMostVainLooks) return std::strong_ordering::equal;
+  if (one.level == 2 && (is_head(one.entry) || is_head(other.entry))) {
+    return turn_of(one) <=> turn_of(other);
+  }
   if (one.level == 0 || (!one.entry.is_page() && !other.entry.is_page())) {
     const std::optional<BlockSum> content = healing_.unchanged_sum(one.first);
     const auto order = content ? fit_of(one.entry, *content) <=> fit_of(other.entry, *content)
@@ -54,6 +63,13 @@ std::strong_ordering PageGuess::compare(const SumTree::Node& one, const SumTree:
     if (order != 0) return order;
   }
   return std::strong_ordering::equal;
+}
+
+// A region keeps its head once it has one.
+std::int64_t PageGuess::turn_of(const SumTree::Node& node) const {
+  if (!is_head(node.entry)) return 0;
+  const auto page = page_of(node);
+  return page ? std::int64_t{std::bit_cast<Head>(*page).turn} : -1;
 }
 
 std::shared_ptr<const SumPage> PageGuess::page_of(const SumTree::Node& node) const {

@@ -19,6 +19,7 @@ class PageGuess {
  private:
   // Which of two entries for the same blocks fits the volume better.
   std::strong_ordering compare(const SumTree::Node& one, const SumTree::Node& other);
+  std::int64_t turn_of(const SumTree::Node& node) const;
   std::shared_ptr<const SumPage> page_of(const SumTree::Node& node) const;
 
   const SumTree& tree_;

@@ -239,6 +239,7 @@ Result<Scrubber::Step> Scrubber::take_step(Volume& volume, bool has_replayed, bo
     if (record.doubted_passes() > 0 && volume.is_in_use() && volume.bad_blocks() == 0) {
       record.set_doubted_passes(record.doubted_passes() - 1);
     }
+    record.set_passes_until_spared(std::max(record.passes_until_spared(), 1U) - 1);
     record.set_had_bad_blocks(volume.bad_blocks() != 0);
   };
   volume.edit_record(advance,

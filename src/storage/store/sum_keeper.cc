@@ -2,6 +2,7 @@
 
 #include "base/rules.h"
 #include "env/side_by_side.h"
+#include "store/buffer_rehearsal.h"
 #include "store/volumes.h"
 
 namespace tidemark::store {
@@ -25,10 +26,10 @@ Status sync_volumes(std::span<Part> parts, bool is_hurried) {
   });
 }
 
-Status write_tree(Part& part, bool is_hurried) {
+Status write_tree(Part& part, bool is_hurried, SumTree::Buffering buffering) {
   Volume& volume = *part.volume;
   part.frozen.record.set_root(volume.sums().root().bits);
-  const auto root = volume.sums().merge(part.merged);
+  const auto root = volume.sums().merge(part.merged, buffering);
   if (!root) return as_passing(std::unexpected(root.error()));
   part.frozen.record.set_root(root->bits);
   if (is_hurried || part.merged.empty()) return {};
@@ -40,7 +41,8 @@ Status write_tree(Part& part, bool is_hurried) {
 Status sync_tree(const Part& part) {
   if (part.merged.empty() && !part.frozen.are_files_doubted) return {};
   TRY(as_final(part.volume->sums().sync()));
-  if (KeptFile* spare = part.volume->spare_sums_file()) std::ignore = spare->sync();
+  KeptFile* spare = part.volume->spare_sums_file();
+  if (spare != nullptr && !spare->sync()) part.volume->note_gap_in_spare();
   return {};
 }
 
@@ -62,7 +64,7 @@ Result<SumLog::Recovered> SumKeeper::recover(const pb::SumLogPlace& place) {
 Status SumKeeper::make_durable_in_tree(Part& part) {
   merge_all(part);
   TRY(sync_volumes({&part, 1}, true));
-  TRY(write_tree(part, true));
+  TRY(write_tree(part, true, SumTree::Buffering::kOnlyWhereBegun));
   TRY(sync_tree(part));
   part.volume->sums().commit(Sum{part.frozen.record.root()}, part.merged);
   return {};
@@ -104,8 +106,11 @@ void SumKeeper::plan(std::span<Part> parts) {
 // What a tree cannot take for now, as on a full disk, waits in the log, up to twice its bound.
 Status SumKeeper::merge(std::span<Part> parts, bool is_hurried) const {
   const std::size_t at_once = is_hurried || is_full() ? kMostAtOnce : 1;
+  using enum SumTree::Buffering;
+  const bool is_pressed = (is_full() && !planner_.is_in_lull()) || BufferRehearsal::is_on();
+  const auto buffering = is_pressed ? kEverywhere : kOnlyWhereBegun;
   TRY(env::try_side_by_side(parts.size(), at_once, [&](std::size_t index) {
-    Status written = write_tree(parts[index], is_hurried);
+    Status written = write_tree(parts[index], is_hurried, buffering);
     if (written || logged_runs_ >= 2 * most_runs_) return written;
     parts[index].merged = {};
     parts[index].frozen.are_files_doubted = true;

@@ -9,12 +9,12 @@ constexpr std::size_t kRunsUnderLock = 64;  // The loop's reads wait for that.
 
 SumTable::SumTable(const env::Clock& clock, std::shared_ptr<env::File> file,
                    std::shared_ptr<env::File> spare, std::shared_ptr<SumPageCache> cache, Sum root,
-                   SumRuns logged, Hooks hooks)
+                   std::uint64_t packed_regions, SumRuns logged, Hooks hooks)
     : file_(std::move(file)),
       hooks_(std::move(hooks)),
-      tree_(file_, std::move(spare), std::move(cache),
+      tree_(file_, std::move(spare), packed_regions, std::move(cache),
             {clock, std::bind_front(&SumTable::guess_leaf, this),
-             std::bind_front(&SumTable::unchanged_sum, this), hooks_.on_healed}),
+             std::bind_front(&SumTable::unchanged_sum, this), hooks_.on_healed, hooks_.on_gap_in_spare}),
       root_(root),
       logged_(std::move(logged)) {}
 
@@ -200,24 +200,16 @@ bool SumTable::freeze() {
   return !frozen_.empty() || !logged_.empty();
 }
 
-Result<Sum> SumTable::merge(const SumRuns& ranges) {
+Result<Sum> SumTable::merge(const SumRuns& ranges, SumTree::Buffering buffering) {
   if (ranges.empty()) return root();
   std::vector<SumRun> runs;
   for (const SumRun& range : ranges.all()) {
-    // Both are sorted, and the frozen ones win.
-    std::uint64_t at = range.first;
-    const auto take_logged_up_to = [&](std::uint64_t end) {
-      std::ranges::copy(logged_.within(at, end), std::back_inserter(runs));
-    };
-    for (const SumRun& run : frozen_.within(range.first, range.end)) {
-      take_logged_up_to(run.first);
-      runs.push_back(run);
-      at = run.end;
-    }
-    take_logged_up_to(range.end);
+    std::ranges::copy(laid_over(logged_.within(range.first, range.end),
+                                frozen_.within(range.first, range.end)),
+                      std::back_inserter(runs));
   }
   const std::scoped_lock lock(merging_);
-  return tree_.merge(root(), runs);
+  return tree_.merge(root(), runs, buffering);
 }
 
 // Each step leaves every block's entry as it was: the frozen runs go last, and hide the rest.

@@ -14,11 +14,12 @@ class SumTable {
   struct Hooks {
     std::function<Status(std::uint64_t first, std::span<char>)> read_blocks;  // Of the volume.
     std::function<void()> on_healed;
+    std::function<void()> on_gap_in_spare;
   };
 
   SumTable(const env::Clock& clock, std::shared_ptr<env::File> file,
            std::shared_ptr<env::File> spare, std::shared_ptr<SumPageCache> cache, Sum root,
-           SumRuns logged, Hooks hooks);
+           std::uint64_t packed_regions, SumRuns logged, Hooks hooks);
 
   // Fails with kPageInDoubt below such a page.
   Status get(std::uint64_t first, std::span<Sum> out, SumTree::Wait wait = SumTree::Wait::kYes);
@@ -49,7 +50,7 @@ class SumTable {
   const SumRuns& frozen() const { return frozen_; }
   const SumRuns& logged() const { return logged_; }
   // Writes a tree that has both of those within `ranges`.
-  Result<Sum> merge(const SumRuns& ranges);
+  Result<Sum> merge(const SumRuns& ranges, SumTree::Buffering buffering);
   Status sync() { return file_->sync(); }
   // The log has taken the rest. The superblock must name `root` durably before the next merge().
   void commit(Sum root, const SumRuns& ranges);

@@ -25,6 +25,14 @@ std::uint64_t seal_of(Sum entry, Sum digest) {
   return XXH3_64bits(both.data(), sizeof both);
 }
 
+// Null as for SumTree::load().
+Result<std::shared_ptr<const SumPage>> entries_of(const SumTree& tree, const SumTree::Node& node) {
+  if (node.entry.is_page()) return tree.load(node);
+  const auto page = std::make_shared<SumPage>();
+  page->fill(node.entry);
+  return page;
+}
+
 // Among the pages above the leaves, in pre-order.
 std::uint64_t inner_place(const SumTree::Node& node) {
   return node.place - node.first / kSumsInPage;
@@ -71,22 +79,31 @@ env::File* TreeDigests::file() {
 }
 
 // The page's own node, or one above it whose entry stands for all its blocks.
-Result<TreeDigests::Node> TreeDigests::find(Sum root, const DigestPage& page) const {
-  Node node{root};
-  while (node.entry.is_page() && node.level > page.level) {
-    const auto entries = tree_.load(node);
+Result<SumTree::Buffered> TreeDigests::find(Sum root, const DigestPage& page) const {
+  SumTree::Buffered found{{root}};
+  Node& node = found.below;
+  while ((node.entry.is_page() || !found.runs.empty()) && node.level > page.level) {
+    if (is_head(node.entry)) {
+      auto buffered = tree_.load_buffers(node, page.first, page.first + kSumsInPage);
+      TRY(buffered);
+      found = std::move(*buffered).value_or(SumTree::Buffered{{kSumLost}});
+      continue;
+    }
+    const auto entries = entries_of(tree_, node);
     TRY(entries);
-    node = *entries ? node.child(**entries, node.index_of(page.first)) : Node{kSumLost};
+    if (!*entries) return SumTree::Buffered{{kSumLost}};
+    node = node.child(**entries, node.index_of(page.first));
   }
-  return node;
+  return found;
 }
 
 void TreeDigests::prefetch(const DigestPage& page) {
-  const auto node = find(volume_.sums().root(), page);
-  if (!node || !node->entry.is_page()) return;
-  tree_.start_loading(*node);
-  if (node->level > 1 && file() != nullptr) {
-    file()->prefetch({inner_place(*node) * sizeof(Memos), sizeof(Memos)});
+  const auto found = find(volume_.sums().root(), page);
+  if (!found || !found->below.entry.is_page()) return;
+  const Node& node = found->below;
+  tree_.start_loading(node);
+  if (node.level > 1 && file() != nullptr) {
+    file()->prefetch({inner_place(node) * sizeof(Memos), sizeof(Memos)});
   }
 }
 
@@ -106,25 +123,51 @@ std::int64_t TreeDigests::prefetch_logged(const DigestPage& page, std::int64_t m
   return std::ssize(*leaves);
 }
 
-Result<Sum> TreeDigests::digest_page(const Node& node) {
+Result<Sum> TreeDigests::digest_page(const Node& node, Runs buffered) {
   --pages_left_;
   SumPage digests;
-  TRY(digest_children(node, digests));
+  TRY(digest_children(node, buffered, digests));
   return fold(digests);
 }
 
-Status TreeDigests::digest_children(const Node& node, std::span<Sum> out) {
-  std::ranges::fill(out, digest_of_run(node.entry));
-  if (!node.entry.is_page()) return {};
-  const auto loaded = tree_.load(node);
+Status TreeDigests::digest_children(const Node& node, Runs buffered, std::span<Sum> out) {
+  if (!rule_holds("compare-what-the-buffers-have")) buffered = {};
+  if (!node.entry.is_page() && buffered.empty()) {
+    std::ranges::fill(out, digest_of_run(node.entry));
+    return {};
+  }
+  std::ranges::fill(out, kNoDigest);
+  if (is_head(node.entry)) {
+    const auto found = tree_.load_buffers(node, node.first, node.end());
+    TRY(found);
+    if (*found) return digest_children((*found)->below, (*found)->runs, out);
+    ++gaps_;
+    return {};
+  }
+  const auto loaded = entries_of(tree_, node);
   TRY(loaded);
   if (!*loaded) {
     ++gaps_;
     return {};
   }
-  const SumPage& entries = **loaded;
-  std::ranges::transform(entries, out.begin(), digest_of_run);
-  if (node.level == 1) return {};
+  std::ranges::transform(**loaded, out.begin(), digest_of_run);
+  if (node.level > 1) return digest_pages(node, **loaded, buffered, out);
+  for (const SumRun& run : buffered) out[run.first - node.first] = digest_of_run(run.sum);
+  return {};
+}
+
+// Of those children that are pages, or that a buffer changes.
+Status TreeDigests::digest_pages(const Node& node, const SumPage& entries, Runs buffered,
+                                 std::span<Sum> out) {
+  SumPage sources = entries;  // What each digest is worked out from.
+  std::vector<Runs> runs(kSumsInPage);
+  std::ignore = node.for_each_reached(buffered, [&](std::uint64_t index, Runs reaching) {
+    runs[index] = reaching;
+    out[index] = kNoDigest;
+    sources[index] = Sum::page(
+        XXH3_64bits_withSeed(reaching.data(), reaching.size_bytes(), entries[index].bits), false);
+    return Status{};
+  });
 
   Memos memos;
   const std::span bytes(reinterpret_cast<char*>(memos.data()), sizeof memos);
@@ -132,9 +175,12 @@ Status TreeDigests::digest_children(const Node& node, std::span<Sum> out) {
   if (file() != nullptr) std::ignore = file()->read(offset, bytes);
   std::vector<std::uint64_t> missing;
   for (std::uint64_t index = 0; index < kSumsInPage; ++index) {
-    if (!entries[index].is_page()) continue;
-    if (memos[index].seal == seal_of(entries[index], memos[index].digest)) {
+    if (!sources[index].is_page()) continue;
+    if (memos[index].seal == seal_of(sources[index], memos[index].digest)) {
       out[index] = memos[index].digest;
+    } else if (is_head(entries[index]) && !with_heads_) {
+      ++gaps_;
+      has_left_heads_out_ = true;
     } else {
       missing.push_back(index);
       if (node.level == 2 || pages_left_ > 0) tree_.start_loading(node.child(entries, index));
@@ -147,11 +193,11 @@ Status TreeDigests::digest_children(const Node& node, std::span<Sum> out) {
       break;
     }
     const std::uint64_t gaps_before = gaps_;
-    const auto digest = digest_page(node.child(entries, index));
+    const auto digest = digest_page(node.child(entries, index), runs[index]);
     TRY(digest);
     out[index] = *digest;
     if (gaps_ != gaps_before) continue;
-    memos[index] = {*digest, seal_of(entries[index], *digest)};
+    memos[index] = {*digest, seal_of(sources[index], *digest)};
     has_news = true;
   }
   if (has_news && file_status_) file_status_ = file()->write(offset, {bytes.data(), bytes.size()});
@@ -222,11 +268,11 @@ Status TreeDigests::fill(DigestPage& page) {
     return part_of(page.volume, volume_.bad_runs(rest.offset / kBlockBytes, 1), false);
   });
   const std::uint64_t gaps_before = gaps_;
-  const auto node = find(root, page);
-  TRY(node);
-  TRY(digest_children(*node, page.children));
+  const auto found = find(root, page);
+  TRY(found);
+  TRY(digest_children(found->below, found->runs, page.children));
   // Later checkpoints may have reused the slots of that root.
-  const bool has_gap = node->entry == kSumLost || (gaps_ != gaps_before && pages_left_ > 0);
+  const bool has_gap = found->below.entry == kSumLost || (gaps_ != gaps_before && pages_left_ > 0);
   if (has_gap && volume_.sums().root() != root) return fill(page);
   for (const auto& [first, end, sum] : logged_blocks) {
     std::fill_n(&page.children[first - page.first], end - first, digest_of_run(sum));
@@ -247,8 +293,9 @@ Status TreeDigests::fill(DigestPage& page) {
   return {};
 }
 
-Status TreeDigests::refresh(Sum root) {
-  TRY(digest_page({root}));
+Status TreeDigests::refresh(Sum root, bool with_heads) {
+  with_heads_ = with_heads;
+  TRY(digest_page({root}, {}));
   return file_status_;
 }
 

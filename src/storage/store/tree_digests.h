@@ -28,7 +28,9 @@ class TreeDigests {
   // Once no pages are left, children above the leaves that are not remembered stay unknown.
   Status fill(DigestPage& page);
   // Brings the file up to date with `root`, if the pages last.
-  Status refresh(Sum root);
+  // Regions with a head are left out unless `with_heads`: each change there costs a leaf's read.
+  Status refresh(Sum root, bool with_heads);
+  bool has_left_heads_out() const { return has_left_heads_out_; }
 
  private:
   using Node = SumTree::Node;
@@ -38,9 +40,12 @@ class TreeDigests {
   };
   using Memos = std::array<Memo, kSumsInPage>;
 
-  Result<Node> find(Sum root, const DigestPage& page) const;
-  Status digest_children(const Node& node, std::span<Sum> out);
-  Result<Sum> digest_page(const Node& node);
+  using Runs = std::span<const SumRun>;  // What buffers have for a node's blocks.
+
+  Result<SumTree::Buffered> find(Sum root, const DigestPage& page) const;
+  Status digest_children(const Node& node, Runs buffered, std::span<Sum> out);
+  Status digest_pages(const Node& node, const SumPage& entries, Runs buffered, std::span<Sum> out);
+  Result<Sum> digest_page(const Node& node, Runs buffered);
   Status find_holes(DigestPage& page);
   std::optional<std::vector<SumRun>> logged_leaves(const DigestPage& page, std::int64_t most);
   Status work_out(DigestPage& page, const std::bitset<kSumsInPage>& logged);
@@ -53,6 +58,8 @@ class TreeDigests {
   std::int64_t& pages_left_;
   std::uint64_t gaps_ =
       0;  // Pages that were damaged or left out. What needs one is not remembered.
+  bool with_heads_ = true;
+  bool has_left_heads_out_ = false;
   std::shared_ptr<env::File> file_;
   Status file_status_;
 };

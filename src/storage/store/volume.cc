@@ -58,12 +58,13 @@ Volume::Volume(const env::Clock& clock, Parts parts)
       sums_file_(std::move(parts.sums_file)),
       spare_sums_file_(std::move(parts.spare_sums_file)),
       sums_(clock, sums_file_, spare_sums_file_, std::move(parts.cache), Sum{parts.record.root()},
-            std::move(parts.logged),
+            parts.record.packed_regions(), std::move(parts.logged),
             {std::bind_front(&Volume::read_raw, this),
              [this] {
                ++tally_->found;
                ++tally_->mended;
-             }}),
+             },
+ std::bind_front(&Volume::note_gap_in_spare, this)}),
       tally_(std::move(parts.tally)),
       strangers_(std::move(parts.strangers)),
       cut_short_(std::move(parts.cut_short)),
@@ -81,6 +82,18 @@ void Volume::suspect() {
 
 bool Volume::is_in_doubt() const {
   return is_doubted_ || (is_adopted() && (strangers_->is_wary() || record().doubted_passes() > 0));
+}
+
+bool Volume::has_whole_spare() const {
+  const std::scoped_lock lock(mutex_);
+  return spare_sums_file_ && record_.passes_until_spared() == 0;
+}
+
+void Volume::note_gap_in_spare() {
+  const std::scoped_lock lock(mutex_);
+  constexpr std::uint32_t kPasses = 2;  // The first may have begun already.
+  if (record_.passes_until_spared() != kPasses) note_news();
+  record_.set_passes_until_spared(kPasses);
 }
 
 void Volume::end_doubt() {

@@ -81,6 +81,9 @@ class Volume {
   KeptFile& sums_file() { return *sums_file_; }
   KeptFile* spare_sums_file() { return spare_sums_file_.get(); }
   SumTable& sums() { return sums_; }
+  // As far as is known. A damaged leaf then need not be worked out from its blocks.
+  bool has_whole_spare() const;
+  void note_gap_in_spare();
   std::vector<SumRun> bad_runs(std::uint64_t from_block, std::size_t max_runs) const;
   std::uint64_t bad_blocks() const { return bad_blocks_; }
   // Whether damage has come to light, or been left off a full list, since the last call.

@@ -12,7 +12,7 @@ namespace {
 
 // These two bound memory, and what a start has to read.
 constexpr std::uint64_t kMostWaitingSums = 1U << 18;
-constexpr std::uint64_t kMostWaitingSumsToMerge = 1U << 15;  // And this a checkpoint's work.
+constexpr std::uint64_t kMostWaitingSumsToMerge = 1U << 17;  // And this a checkpoint's work.
 constexpr std::uint64_t kMostIntentBytes = 64 * kMiB;
 constexpr std::uint64_t kMendBatchBytes = 16 * kMiB;  // The device idles between batches.
 constexpr int kPlansBeforeABlockIsBad = 20;           // A read that fails may only be passing.

@@ -162,6 +162,10 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
     record.set_root(is_blank ? kKnownZeroes.bits : kNoSumYet.bits);
     record.set_has_unknown(!is_blank);
   }
+  const bool is_of_earlier_release = has_record && record.packed_regions() == 0;
+  if (record.packed_regions() == 0) {
+    record.set_packed_regions(blocks_to_hold(spec.size) / kRegionBlocks + 1);
+  }
   // A first pass has a period too, from now.
   if (!record.has_scrubbed_at()) record.set_scrubbed_at(env.clock.wall().count());
   const auto sums_file =
@@ -191,6 +195,12 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
                                std::make_shared<Strangers>(env.disk, options.folder, spec.name),
                                cut_short, std::move(*unplaced), store_id_,
                                logged ? std::move(logged.mapped()) : SumRuns()});
+
+  const std::uint64_t spare_bytes = spare_sums_file ? (*spare_sums_file)->size().value_or(0) : 0;
+  if (is_of_earlier_release || !spare_sums_file ||
+      (spare_bytes == 0 && Sum{record.root()}.is_page())) {
+    entry.volume->note_gap_in_spare();
+  }
 
   const auto found = roll_call.check(spec, path, *entry.volume);
   TRY(found);

@@ -54,7 +54,8 @@ WritePlan::WritePlan(std::shared_ptr<Volume> volume, std::span<const Change> cha
   }
 }
 
-// What complete() needs: the blocks that are covered in part, and each change's first checksums.
+// What complete() needs: the blocks that are covered in part, and perhaps each change's first
+// checksums.
 void WritePlan::start_reads(Volume& volume, std::span<const Change> changes) {
   std::vector<SumRun> parts;
   std::vector<SumRun> sums;
@@ -74,7 +75,7 @@ void WritePlan::start_reads(Volume& volume, std::span<const Change> changes) {
     add(sums, first, std::min(end, (first / kSumsInPage + 1) * kSumsInPage));
   }
   volume.prefetch(parts);
-  volume.sums().prefetch(sums);
+  if (!volume.has_whole_spare()) volume.sums().prefetch(sums);
 }
 
 void WritePlan::add(const Change& change) {
@@ -96,7 +97,9 @@ Status WritePlan::complete(Volume::Unreadable unreadable) {
     TRY(spare_named_blocks(write, unreadable));
   }
   for (const auto& [block, parts] : parts_) TRY(complete_block(block, parts, unreadable));
+  if (!volume_->has_whole_spare()) {
   for (const BlockWrite& write : writes_) TRY(volume_->heal_leaves_under(write.range));
+}
   for (const BlockWrite& write : std::exchange(writes_, {})) TRY(add_sparing_unreadable(write));
   return {};
 }

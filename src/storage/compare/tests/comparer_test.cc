@@ -2,6 +2,7 @@
 #include "compare/comparer.h"
 
 #include "compare/tests/copies.h"
+#include "store/buffer_rehearsal.h"
 #include "store/tests/rig.h"
 
 namespace tidemark::compare {
@@ -172,6 +173,34 @@ TEST(Comparer, EqualContentHasEqualDigestsHoweverItGotThere) {
   }
   EXPECT_THAT(pair.differences(), IsEmpty());
   EXPECT_EQ(pair.steps, 1);
+}
+
+// compare-what-the-buffers-have
+TEST(Comparer, ChecksumsInBuffersCountLikeThoseInLeaves) {
+  Pair pair(2 * kGiB);
+  pair.fill(pattern(1, kLeaf + kBlock));  // Elsewhere the buffers have no leaf below them.
+  const auto offset_of = [](std::uint64_t place) { return place * 331 * kBlock; };
+  const auto scatter = [&](Holder& holder, std::uint64_t step, std::uint64_t version) {
+    for (std::uint64_t place = 0; place < 1000; place += step) {
+      holder.write(offset_of(place), pattern(place + version, kBlock));
+    }
+    holder.drain();
+    pair.world.run_for(30s);
+    ASSERT_EQ(holder.store->slowing().logged_runs, 0);
+  };
+  scatter(pair.theirs, 1, 0);
+  const store::BufferRehearsal buffers(100);
+  scatter(pair.ours, 1, 0);
+  EXPECT_THAT(pair.differences(), IsEmpty());
+  EXPECT_EQ(pair.steps, 1);
+
+  std::vector<Extent> changed;
+  for (std::uint64_t place = 0; place < 1000; place += 9) {
+    changed.push_back({kData, offset_of(place), kBlock});
+  }
+  scatter(pair.ours, 9, 1000);
+  EXPECT_EQ(pair.differences(), changed);
+  EXPECT_EQ(pair.read_bytes(), 0);
 }
 
 // compare-what-the-log-has

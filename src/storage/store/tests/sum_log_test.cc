@@ -1,4 +1,5 @@
 // Checksums of scattered writes, which wait in the log before they reach the tree.
+#include "store/buffer_rehearsal.h"
 #include "store/merge_planner.h"
 #include "store/tests/rig.h"
 
@@ -13,9 +14,11 @@ constexpr std::uint64_t kBound = kMiB / 256;  // Runs, with the rig's journal.
 class Scattered : public Rig {
  public:
   explicit Scattered(std::uint64_t seed = 1) : Rig(seed, kSize) { restart(); }
+  bool is_crowded = false;  // All places lie below one head, whose buckets overflow.
 
-  // Each place has a leaf of its own.
-  static std::uint64_t offset_of(std::uint64_t place) {
+  // Otherwise each place has a leaf of its own.
+  std::uint64_t offset_of(std::uint64_t place) const {
+    if (is_crowded) return place * 2654435761U % (kGiB / 2 / kBlockBytes) * kBlockBytes;
     return place * 2654435761U % (kSize / (2 * kMiB)) * 2 * kMiB;
   }
   // False if the store stopped first.
@@ -178,9 +181,11 @@ TEST_F(SumLogTest, OverwritingGoesOnWhenTheDiskIsFull) {
 }
 
 TEST(SumLogModel, APowerCutAtAnyStepLeavesEveryWriteAndItsChecksum) {
-  for (std::uint64_t seed = 1; seed <= 4 && !testing::Test::HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 6 && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Scattered rig(seed);
+    rig.is_crowded = seed > 4;
+    const BufferRehearsal buffers(rig.is_crowded ? 100 : 0);
     fake::Random random(seed);
     for (int round = 0; round < 25; ++round) {
       rig.disk.faults().keep_chance = random.one_of({0.0, 0.5, 1.0});
