@@ -9,7 +9,8 @@ namespace tidemark::store {
 namespace {
 
 static_assert(sizeof(Head) == sizeof(SumPage) && std::has_unique_object_representations_v<Head>);
-static_assert(sizeof(Bucket) == sizeof(SumPage) && std::has_unique_object_representations_v<Bucket>);
+static_assert(sizeof(Bucket) == sizeof(SumPage) &&
+              std::has_unique_object_representations_v<Bucket>);
 
 constexpr std::uint64_t kLeavesInBucket = kSumsInPage / kBuckets;
 constexpr std::uint64_t kDenseLeafBlocks = 32;  // More than a leaf would gather by waiting.
@@ -21,7 +22,8 @@ std::uint64_t cell_of(std::uint64_t block) { return block % kRegionBlocks / Head
 
 Counts count_by_leaf(std::span<const SumRun> runs) {
   Counts counts{};
-  for (const SumRun& run : runs) counts[leaf_of(run.first) % kLeavesInBucket] += run.end - run.first;
+  for (const SumRun& run : runs)
+    counts[leaf_of(run.first) % kLeavesInBucket] += run.end - run.first;
   return counts;
 }
 
@@ -128,7 +130,10 @@ std::vector<SumRun> Head::lost_cells(std::uint64_t first, std::uint64_t end) con
 }
 
 Sinking::Sinking(const Head& head, std::uint64_t first, std::span<const SumRun> changes)
-    : head_{.below = head.below, .buckets = head.buckets, .cells = head.cells, .turn = head.turn + 1},
+    : head_{.below = head.below,
+            .buckets = head.buckets,
+            .cells = head.cells,
+            .turn = head.turn + 1},
       first_(first) {
   const std::uint64_t end = first + kRegionBlocks;
   for (const SumRun& run : laid_over(head.runs(first, end), cut_at_leaves(changes, first, end))) {

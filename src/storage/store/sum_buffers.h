@@ -43,7 +43,8 @@ struct Head {
   static constexpr std::size_t kEntries = 290;
   static constexpr std::uint64_t kCellBlocks = 32;
 
-  std::vector<SumRun> runs(std::uint64_t first, std::uint64_t end, std::size_t most = kEntries) const;
+  std::vector<SumRun> runs(std::uint64_t first, std::uint64_t end,
+                           std::size_t most = kEntries) const;
   // The first of these blocks whose cell has something in a bucket, or else `end`.
   std::uint64_t first_in_cells(std::uint64_t first, std::uint64_t end) const;
   // What stands in for a bucket that is lost.

@@ -14,7 +14,8 @@ SumTable::SumTable(const env::Clock& clock, std::shared_ptr<env::File> file,
       hooks_(std::move(hooks)),
       tree_(file_, std::move(spare), packed_regions, std::move(cache),
             {clock, std::bind_front(&SumTable::guess_leaf, this),
-             std::bind_front(&SumTable::unchanged_sum, this), hooks_.on_healed, hooks_.on_gap_in_spare}),
+             std::bind_front(&SumTable::unchanged_sum, this), hooks_.on_healed,
+             hooks_.on_gap_in_spare}),
       root_(root),
       logged_(std::move(logged)) {}
 
@@ -204,9 +205,9 @@ Result<Sum> SumTable::merge(const SumRuns& ranges, SumTree::Buffering buffering)
   if (ranges.empty()) return root();
   std::vector<SumRun> runs;
   for (const SumRun& range : ranges.all()) {
-    std::ranges::copy(laid_over(logged_.within(range.first, range.end),
-                                frozen_.within(range.first, range.end)),
-                      std::back_inserter(runs));
+    std::ranges::copy(
+        laid_over(logged_.within(range.first, range.end), frozen_.within(range.first, range.end)),
+        std::back_inserter(runs));
   }
   const std::scoped_lock lock(merging_);
   return tree_.merge(root(), runs, buffering);

@@ -27,7 +27,8 @@ Sum entry_for(const SumPage& page, bool slot, Sum like) {
 }
 
 bool is_named_by(const SumPage& page, Sum entry) {
-  return entry_for(page, entry.slot(), entry) == entry || !rule_holds("tie-checksums-to-the-checkpoint");
+  return entry_for(page, entry.slot(), entry) == entry ||
+         !rule_holds("tie-checksums-to-the-checkpoint");
 }
 
 // So that one bit does not lose gigabytes. Leaves the page as it was if it fails.
@@ -45,8 +46,8 @@ bool correct_one_bit(SumPage& page, Sum entry) {
 using Leaf = SumTree::Leaf;
 using Node = SumTree::Node;
 
-// In these, `load` gives a node's page, or null for one that is lost. With `meets_all`, it is called
-// also for those above `block` that have nothing to say of it.
+// In these, `load` gives a node's page, or null for one that is lost. With `meets_all`, it is
+// called also for those above `block` that have nothing to say of it.
 Result<Leaf> descend(Node node, std::uint64_t block, const auto& load, bool meets_all);
 
 Result<Leaf> descend_from_head(const Node& node, const Head& head, std::uint64_t block,

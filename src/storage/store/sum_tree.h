@@ -1,7 +1,7 @@
 // A volume's checksums on disk: a hash tree whose root the superblock holds, so that no page
 // vouches for itself. An entry that is no page stands for all the blocks below it, so holes take no
-// space. Scattered changes wait in its buffers (store/sum_buffers.h). Calls block, and may come from
-// any thread.
+// space. Scattered changes wait in its buffers (store/sum_buffers.h). Calls block, and may come
+// from any thread.
 //
 // Invariant: each page has two slots, and merge() writes only those that its root does not name.
 //
@@ -161,7 +161,7 @@ class SumTree {
   bool fails_everywhere() const;
   void for_each_region(const Node& node, std::span<const SumRun> runs, const auto& visit) const;
   void start_loading_leaves(const Node& node, std::span<const SumRun> runs,
- bool spares_replaced) const;
+                            bool spares_replaced) const;
 
   Result<Page> load_to_change(const Node& node);  // Null if it is lost.
   Result<Sum> merge_below(const Node& node, std::span<const SumRun> runs);

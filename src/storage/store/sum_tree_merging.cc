@@ -77,7 +77,7 @@ Status SumTree::merge_regions(const Node& node, std::span<const SumRun> runs, Su
   for (Region& region : regions) TRY(fill_buckets(region));
 
   auto unread = regions.begin();
-  for (std::size_t runs_ahead = 0; Region& region : regions) {
+  for (std::size_t runs_ahead = 0; Region & region : regions) {
     for (; unread != regions.end() && runs_ahead < kRunsAhead; ++unread) {
       start_loading_leaves(unread->below, unread->runs, true);
       runs_ahead += unread->runs.size();
@@ -125,16 +125,16 @@ Status SumTree::fill_buckets(Region& region) {
     const Result<Page> old = node.entry.is_page() ? load_to_change(node) : nullptr;
     TRY(old);
     const std::uint64_t end = node.first + kBucketBlocks;
-    const Bucket bucket = region.sinking->refill(
-        index, *old ? std::bit_cast<Bucket>(**old).runs(node.first, end)
-                    : head.lost_cells(node.first, end));
+    const Bucket bucket =
+        region.sinking->refill(index, *old ? std::bit_cast<Bucket>(**old).runs(node.first, end)
+                                           : head.lost_cells(node.first, end));
     if (bucket.count == 0 || (!node.entry.is_page() && !reserve(node))) {
       region.sinking->give_up(index, bucket);
       head.buckets[index] = {};
       continue;
     }
-    const auto written =
-        write_page(node, std::bit_cast<SumPage>(bucket), node.entry.is_page() && !node.entry.slot());
+    const auto written = write_page(node, std::bit_cast<SumPage>(bucket),
+                                    node.entry.is_page() && !node.entry.slot());
     TRY(written);
     head.buckets[index] = *written;
   }

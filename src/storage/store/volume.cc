@@ -64,7 +64,7 @@ Volume::Volume(const env::Clock& clock, Parts parts)
                ++tally_->found;
                ++tally_->mended;
              },
- std::bind_front(&Volume::note_gap_in_spare, this)}),
+             std::bind_front(&Volume::note_gap_in_spare, this)}),
       tally_(std::move(parts.tally)),
       strangers_(std::move(parts.strangers)),
       cut_short_(std::move(parts.cut_short)),

@@ -98,8 +98,8 @@ Status WritePlan::complete(Volume::Unreadable unreadable) {
   }
   for (const auto& [block, parts] : parts_) TRY(complete_block(block, parts, unreadable));
   if (!volume_->has_whole_spare()) {
-  for (const BlockWrite& write : writes_) TRY(volume_->heal_leaves_under(write.range));
-}
+    for (const BlockWrite& write : writes_) TRY(volume_->heal_leaves_under(write.range));
+  }
   for (const BlockWrite& write : std::exchange(writes_, {})) TRY(add_sparing_unreadable(write));
   return {};
 }

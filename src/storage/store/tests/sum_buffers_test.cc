@@ -53,21 +53,18 @@ class Tree {
     for (std::uint64_t block = first; block < end;) {
       auto leaf = tree->leaf_of(of, block, SumTree::Wait::kYes).value();
       if (!leaf) leaf = tree->heal(of, block).value();
-      const std::uint64_t stop = leaf->page ? block + 1 : std::min(leaf->end, end);
       CHECK(leaf->end > block);
-      if (leaf->at(block) == kSumLost) {
-        lost += stop - block;
-        block = stop;
-        continue;
-      }
       for (const std::uint64_t last = std::min(leaf->end, end); block < last;) {
         const auto run = model.first_from(block).value_or(SumRun{last, last});
         const bool is_gap = run.first > block;
-        if (leaf->at(block) != (is_gap ? kKnownZeroes : run.sum)) {
+        const auto next = leaf->page ? block + 1 : std::min(last, is_gap ? run.first : run.end);
+        if (leaf->at(block) == kSumLost) {
+          lost += next - block;
+        } else if (leaf->at(block) != (is_gap ? kKnownZeroes : run.sum)) {
           ADD_FAILURE() << "block " << block;
           return lost;
         }
-        block = leaf->page ? block + 1 : std::min(last, is_gap ? run.first : run.end);
+        block = next;
       }
     }
     return lost;
@@ -111,8 +108,8 @@ TEST(SumBuffers, EveryMergeLeavesTheOldTreeWholeAndTheNewOneRight) {
     fake::Random& random = rig.random;
     for (int round = 0; round < 60 && !testing::Test::HasFailure(); ++round) {
       for (int spots = random.one_of({1, 4}); spots > 0; --spots) {
-        const std::uint64_t first = kFirst + random.below(4) * kRegionBlocks +
-                                    random.one_of({0, 1, 15}) * kBucketBlocks;
+        const std::uint64_t first =
+            kFirst + random.below(4) * kRegionBlocks + random.one_of({0, 1, 15}) * kBucketBlocks;
         const std::uint64_t span = random.one_of({4 * kLeaf, kBucketBlocks, 2 * kBucketBlocks});
         for (int count = random.one_of({1, 20, 100, 300}); count > 0; --count) {
           rig.change(first + random.below(span), random.one_of({1, 2, 2, 2, 2, 2, 2, 5}));
@@ -156,7 +153,8 @@ TEST(SumBuffers, InTheSteadyStateAScatteredPageCostsAFractionOfARequest) {
   };
   const double writes = for_each_page(rig.disk.counters().bytes_written - before.bytes_written);
   const double reads = for_each_page(rig.disk.counters().bytes_read - before.bytes_read);
-  testing::Test::RecordProperty("requests", fmt::format("{:.2f} writes, {:.2f} reads", writes, reads));
+  testing::Test::RecordProperty("requests",
+                                fmt::format("{:.2f} writes, {:.2f} reads", writes, reads));
   EXPECT_LT(writes, 0.55);
   EXPECT_LT(reads, 0.28);
   EXPECT_EQ(rig.check(), 0);
