@@ -21,10 +21,13 @@ def shard_of(lab: Lab, site: str) -> dict:
     return status["nodes"][f"{site}-0"]["shards"][0]
 
 
-def scatter(volume: nbd.NBD, places: Iterable[int], expected: dict[int, bytes]) -> None:
-    """Each place has a leaf of checksums to itself."""
+def scatter(volume: nbd.NBD, places: Iterable[int], expected: dict[int, bytes],
+            span: int | None = None) -> None:
+    """Each place has a leaf of checksums to itself, unless all are to lie within `span` bytes."""
     for place in places:
         offset = place * 211 % (volume.get_size() // LEAF) * LEAF
+        if span:
+            offset = place * 211 % (span // PAGE) * PAGE
         expected[offset] = random.randbytes(PAGE)
         volume.aio_pwrite(expected[offset], offset, lambda error: 1 if error.value == 0 else 0)
         while volume.aio_in_flight() >= 32:
@@ -43,6 +46,8 @@ def test_power_cuts_leave_every_write_and_its_checksum(lab: Lab, file_system: st
     lab.up(**PAIR, journal_size="2MiB", disks=file_system)
     expected: dict[int, bytes] = {}
     for node in "east-0", "west-0", "east-0":
+        # These overflow a head and its buckets.
+        scatter(lab.connect("east", VOLUME), random.sample(range(6000), 2000), expected, 512 << 20)
         scatter(lab.connect("east", VOLUME), random.sample(range(6000), 3000), expected)
         assert int(shard_of(lab, "east")["logged_checksums"]) > 1000
         lab.power_cut(node)
