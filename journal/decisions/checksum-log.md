@@ -15,7 +15,7 @@ Only the last was built. The others were ruled out by arithmetic.
 | A log for each volume | Two more syncs and descriptors for each volume, at every checkpoint. |
 | One log for the store, all of it also in memory | Reads need no new path to the disk. Memory can write the log again at any time, which both compacts and mends it. |
 
-**The limit.** The log holds a million runs, which is 4 GiB of distinct pages. Beyond that each new page has an old one merged, for one read and two writes. Sweeping in order still lets about 18 share each parent.
+**The limit.** The log holds a million runs, which is 4 GiB of distinct pages. Beyond that each new page had an old one merged, for one read and two writes, until [the tree got buffers](checksum-buffers.md).
 
 **Pages name the one before, and the superblock the last.** With hashes that chain forwards, a page from a failed try could pass in one twin and hide the right one in the other.
 
