@@ -1,13 +1,7 @@
 # A shard stopped for lack of space with 70 GB free (N168)
 
-**How it showed.** After 150,000 scattered first writes to sparse volumes on ext4, a sync failed with `No space left on device`. On 72 machines with such writes, four copies stopped that way with 16 GB free,
-and the nodes' time in the kernel more than doubled.
+**How it showed.** After 150,000 scattered first writes to sparse volumes, a sync failed with `No space left on device`. Writes of 4 KiB, 2 MiB apart, later failed twice after about 72,000.
+All were on one shared ext4 of 252 GB, with most blocks reserved.
 
-**Cause.** For each write into a hole, ext4 sets up to 8 MiB aside for that file. Neither `df` nor `du` shows it; `/proc/fs/ext4/DEVICE/mb_groups` does. On Linux 7.3, 1,000 scattered pages of 8 KiB took
-8,352 MB from the allocator. Once all is set aside, each allocation must first take some back. That it then sometimes gives up is our reading of the failure: the error itself was never provoked at will.
-
-**A wrong turn.** That was the first guess too. It was dropped because small fresh file systems never failed, which tested only whether ext4 takes the space back.
-
-**Fix.** Before it writes into a hole of a file of 1 GiB or more on ext4, the node reserves exactly that range. The same 1,000 pages then took 8 MB, and 37 µs of processor each instead of 49.
-
-**Test.** `test_ext4_sets_no_space_aside_around_scattered_writes`.
+**Not found.** The guess was ext4's preallocation around each write. Without Tidemark, 40,000 to 84,000 such writes failed on no fresh ext4 of 4 or 8 GiB: with and without a journal,
+with half reserved, through the cache and past it, at random and in order. A preallocation of 1 MiB a write would have filled those several times over. It stays open.

@@ -1,11 +1,8 @@
 """Scattered writes to a large volume, whose checksums wait in the log, on real file systems."""
 
 import json
-import os
 import random
-import re
 from collections.abc import Iterable
-from pathlib import Path
 
 import nbd
 import pytest
@@ -66,18 +63,6 @@ def test_power_cuts_leave_every_write_and_its_checksum(lab: Lab, file_system: st
     lab.promote()
     assert wrong_pages(lab.connect("west", VOLUME), expected) == []
     assert lab.status("west")["bad_blocks_found"] == 0
-
-
-def test_ext4_sets_no_space_aside_around_scattered_writes(lab: Lab) -> None:
-    lab.up(**PAIR, journal_size="2MiB", disks="ext4")
-    scatter(lab.connect("east", VOLUME), range(1000), {})  # Most must have left the journal.
-    file = lab.volume_file("east-0", SHARD, VOLUME)
-    device = file.stat().st_dev
-    name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
-    groups = Path(f"/proc/fs/ext4/{name}/mb_groups").read_text()
-    unclaimed = sum(map(int, re.findall(r"(?m)^#\d+ *: *(\d+)", groups)))
-    space = os.statvfs(file)
-    assert (space.f_bfree - unclaimed) * space.f_frsize < 128 << 20
 
 
 def test_rot_is_found_by_a_logged_checksum_though_one_twin_is_gone(lab: Lab) -> None:

@@ -134,12 +134,10 @@ class RegularFile final : public OpenFile {
   RegularFile(std::string path, Descriptor descriptor, long file_system, bool keeps_floor)
       : OpenFile(std::move(path), std::move(descriptor), file_system == TMPFS_MAGIC),
         keeps_floor_(keeps_floor),
-        preallocates_(file_system == EXT4_SUPER_MAGIC),
         may_pass_cache_by_(file_system == EXT4_SUPER_MAGIC || file_system == XFS_SUPER_MAGIC) {}
 
   Status write(std::uint64_t offset, ByteView data) override {
     TRY(check_floor({offset, data.size()}, Use::kWrite, "write"));
-    fill_hole_exactly({offset, data.size()});
     return OpenFile::write(offset, data);
   }
 
@@ -148,8 +146,6 @@ class RegularFile final : public OpenFile {
     const auto admits = [this](Range range) {
       return check_floor(range, Use::kWrite, "write").has_value();
     };
-    // First, since each waits for all direct writes that are under way.
-    for (const auto& [offset, data] : writes) fill_hole_exactly({offset, data.size()});
     if (may_pass_cache_by_ && write_past_cache(fd(), writes, direct_depth_, admits)) return {};
     return OpenFile::write_scattered(writes);
   }
@@ -211,20 +207,6 @@ class RegularFile final : public OpenFile {
     return cannot(action, path(), ENOSPC);
   }
 
-  // For a write into a hole ext4 sets up to 8 MiB aside, which nothing shows. A large sparse file
-  // soon has all the free space that way, and then a sync fails. It takes this range as it is.
-  // See journal/bugs/no-space-with-room-left.md.
-  void fill_hole_exactly(Range range) {
-    constexpr std::uint64_t kLeastFileBytes = kGiB;
-    if (!preallocates_) return;
-    const std::uint64_t length = size().value_or(0);
-    if (length < kLeastFileBytes || range.offset + range.length > length ||
-        has_blocks(fd(), range, Use::kReserve) || !check_floor(range, Use::kWrite, "write")) {
-      return;
-    }
-    std::ignore = change_blocks(FALLOC_FL_KEEP_SIZE, range, "write");  // The write will tell.
-  }
-
   // SEEK_HOLE visits every extent up to the next hole, so it is asked only where one is near, or
   // where the file system cannot list extents. Then it is asked once for each long run.
   off_t end_of_data(off_t begin) {
@@ -281,7 +263,6 @@ class RegularFile final : public OpenFile {
   }
 
   bool keeps_floor_;
-  bool preallocates_;
   // These drop what a read has cached during a direct write, when that ends. A device does not.
   bool may_pass_cache_by_;
   QueueDepth direct_depth_{4};
