@@ -28,7 +28,7 @@ std::uint64_t seal_of(Sum entry, Sum digest) {
 // Null as for SumTree::load().
 Result<std::shared_ptr<const SumPage>> entries_of(const SumTree& tree, const SumTree::Node& node) {
   if (node.entry.is_page()) return tree.load(node);
-  const auto page = std::make_shared<SumPage>();
+  auto page = std::make_shared<SumPage>();
   page->fill(node.entry);
   return page;
 }
