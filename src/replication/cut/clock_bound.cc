@@ -16,6 +16,8 @@ constexpr std::size_t kFewestExchanges = 4;
 constexpr Nanos kFresh = 300ms;  // The drift allowance of an older one would only widen the bound.
 constexpr Nanos kSlack = 20us;
 constexpr int kPatientFactor = 10;
+// An exchange that spans a pause looks slow. Cuts that were marked so far ahead would expire.
+constexpr Nanos kLongestLead = 50ms;
 
 constexpr std::size_t kSlowEighths = 7;
 
@@ -83,8 +85,10 @@ std::optional<Forecast> ClockBound::forecast(Nanos leader_time, Nanos now, Nanos
   const Nanos core = closes[0] - opens[0];
   // A hold can give up the room at the close when it runs short of time, but not this.
   const Nanos spare = std::max(longest_hold - kSlack - core, 0ns);
-  return Forecast{.earliest = opens[0] - 2 * (width_at(kSlowEighths) - core),
-                  .opens = std::max(opens[count * eighths / 8] - slack, opens[0] - spare / 2),
+  const Nanos room_opens = std::max(opens[count * eighths / 8] - slack, opens[0] - spare / 2);
+  const Nanos lead = std::min(2 * (width_at(kSlowEighths) - core), kLongestLead * factor);
+  return Forecast{.earliest = std::min(opens[0] - lead, room_opens),
+                  .opens = room_opens,
                   .before = opens[0],
                   .passed = closes[0],
                   .closes = closes[count * eighths / 8] + slack,

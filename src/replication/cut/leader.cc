@@ -12,6 +12,8 @@ constexpr std::size_t kMostShards = 1U << 17U;
 constexpr std::size_t kMembersPerSlice = 8;
 constexpr Nanos kNameBlockersAfter = 1s;
 constexpr Nanos kHopelessBound = 15ms;  // Patient cuts would hold every node for long.
+constexpr std::size_t kNodesPerFew = 8;
+constexpr Nanos kPatienceForAFew = 5s;  // Patient cuts come less often.
 constexpr Nanos kLateVouch = 200ms;     // After the probe that should have brought it.
 constexpr Nanos kLateMemory = 2s;
 constexpr Nanos kTimeForPatience = 20s;  // A patient cut comes sooner.
@@ -449,7 +451,9 @@ bool Leader::is_out_of_reach() const {
   if (sessions_.size() <= 1 || !std::ranges::all_of(sessions_, is_hopeless)) return false;
   Stats stats;
   fill(stats);
-  return !stats.blocking_shards.empty();
+  // In a large site some host is often starved, and a new leader would cost all of them cuts.
+  const bool has_lasted = env_.clock.steady() - schedule_.last_complete() >= kPatienceForAFew;
+  return stats.blocking_shards.size() > (has_lasted ? 0 : (sessions_.size() - 1) / kNodesPerFew);
 }
 
 void Leader::fill(Stats& stats) const {

@@ -15,5 +15,15 @@ TEST(ClockBound, TheWaitAtTheLeaderDoesNotWidenTheForecast) {
   EXPECT_LT(forecast.closes - forecast.opens, 300us);
 }
 
+// N190: those cuts would expire in the next pause, and no others could be opened for their times.
+TEST(ClockBound, AnExchangeThatSpansAPauseMarksNoCutsFarAhead) {
+  ClockBound bound;
+  bound.add({.sent = 1s, .leader = 1s + 100us, .received = 1s + 200us});
+  bound.add({.sent = 1001ms, .leader = 1001ms + 100us, .received = 1900ms});
+  const Forecast forecast =
+      bound.forecast(1925ms, 1900ms, 2ms, /*patient=*/false).value_or(Forecast{});
+  EXPECT_GT(forecast.earliest, 1850ms);
+}
+
 }  // namespace
 }  // namespace tidemark::cut

@@ -52,6 +52,25 @@ TEST(SlowNetwork, SixtyNodesDoNotSwampTheLeaderWithProbes) {
   site.expect_right();
 }
 
+TEST(SlowNetwork, OneHostOfManyThatMissesCutsCostsTheLeadOnlyIfThatLasts) {
+  Site site(17);
+  site.world.network().inside_sites().delay = {3ms, 3500us};
+  site.start_load({.mean_gap = 1ms, .reads = 0, .disk = {20ms, 20ms}});
+  site.world.run_for(2s);
+  const auto fail_every_cut = [&](Nanos duration) {
+    for (; duration > 0ns; duration -= 1ms) {
+      site.world.run_for(1ms);
+      site.nodes[1].gate->sequence();
+      site.nodes[1].gate->withdraw_before(Lsn{UINT64_MAX});
+    }
+  };
+  fail_every_cut(4s);
+  EXPECT_FALSE(site.nodes[0].cuts->stats().blocking_shards.empty());
+  EXPECT_FALSE(site.nodes[0].cuts->is_out_of_reach());
+  fail_every_cut(2s);
+  EXPECT_TRUE(site.nodes[0].cuts->is_out_of_reach());
+}
+
 TEST(SlowNetwork, CutsThatFailDoNotBringHoldsIntoTheP99) {
   Site site(8);
   site.world.network().inside_sites().delay = {820us, 860us};
