@@ -24,3 +24,12 @@ The old leader learnt from etcd that it was replaced, by a failed swap and a rea
 | The new leader tells the old one | 1.1 to 1.8 s in those 40 |
 
 **Test.** `Election.AStarvedLeaderHearsOfItsSuccessor…`.
+
+## One starved host cost a sound leader the lead (fixed)
+
+On 72 crowded machines, with round trips of 4 ms, the source's leader gave up once or twice in each run, as "too slow for any node to follow its clock". By reading, it needed
+only wide bounds all round and one shard that missed its cuts. Since cuts are placed afterwards, wide bounds are ordinary, and of sixty hosts one is often starved.
+
+More than an eighth of the site must now miss its cuts, or some host for 5 s. Sites of up to eight nodes are as they were. The machines were not run again for this.
+
+**Test.** `SlowNetwork.OneHostOfManyThatMissesCuts…`.

@@ -28,4 +28,8 @@ In the simulator both standby disks stalled again and again, and worked for a sh
 | 5 s | 20 ms | 18 s |
 | 3 s | 2 ms | 42 s |
 
-That would explain the 20 s. `StandbyDisksThatStallOftenHoldNoImageBack`, a known bug's, has the last row. Only fewer syncs in a commit would help.
+We took that for the cause of the 20 s, and thought that only fewer syncs in a commit would help. **The fault was the test's.** A fake disk looks at its delay every 20 ms,
+so it missed twelve of thirteen spells of 2 ms, and each job took about 20 s. No product could meet the promise on such disks.
+
+`ComingAndGoing.StandbyDisksThatStallOften…` now gives each spell exactly one job in a row, which is the least that a disk can do when it works at all.
+The product is unchanged, and the lag stays under 15 s, where the limit was 30. The 20 s on real processes remain unexplained.

@@ -10,6 +10,14 @@ No node can make up for that. It cannot step aside at its first waking, which lo
 
 **Fix.** The timed test has starvation as its only fault, with the same limits and six seeds for three. A second keeps the late jobs, and allows the pause and the lag one more sleep.
 
-Once cuts were placed afterwards, seeds 25, 59, 111 and 150 of 200 paused for 3.6 s with late jobs on, which one missed waking does not explain. In seed 111 the host had no writes, and shipped no cut for three wakings. With no late job, seed 95 of 120 did the same. That is not traced.
+Once cuts were placed afterwards, seeds 25, 59, 111 and 150 of 200 paused for 3.6 s with late jobs on, which one missed waking does not explain. In seed 111 the host had no writes, and shipped no cut for three wakings. With no late job, seed 95 of 120 did the same.
 
-**Tests:** `SeldomAwake.*`.
+## Cuts that were marked too far ahead (N190)
+
+**Cause.** A probe left just before the host fell asleep, so its exchange seemed to take 0.9 s. A cut is marked early by twice what a slow exchange adds, and among so few this one counted.
+The host marked the next 1.8 s of cuts at once. Their forecasts expired in its next sleep, and no time is opened twice. So it had no cut for two more wakings.
+Any pause that spans a probe did the same, for twice its own length.
+
+**Fix.** A cut is marked at most 50 ms early, or 0.5 s if it is patient. That only plans: the evidence for a cut is as it was.
+
+**Tests:** `ClockBound.AnExchangeThatSpansAPause…` and `SeldomAwake.*`. Those five seeds pass, and so did 100 further ones of each test.

@@ -46,7 +46,11 @@ So at the first commit after a strike it has no earlier image of that volume, by
 
 **Left.** By reading, a route is not suspected while the shard only compares digests, or while no other shard writes, so that the pacer fits the whole window to it.
 A tester saw the latter once. In the simulator a lone writer left its thin route in every try with a round trip of up to 240 ms. At 300 ms it sometimes stayed, and at 400 ms it did, with other writers too:
-the lag reached 40 s in 45, against 0.4 s on a sound route. The likely cause is that a queue counts only above half the round trip, and the pacer keeps it below that. `AThinRouteOnALongLinkHoldsNoImageBack` is a known bug's.
+the lag reached 40 s in 45, against 0.4 s on a sound route.
+
+**On a long link.** A queue counted only above half the round trip, and the pacer keeps it near a third. It now counts from 100 ms on any link. A probe also spends
+several round trips on its channel, which hid the difference between the ways. So a heat now has what the present way delivers in eight round trips. `ThinRouteOnALongLink.*`.
+Races on a long link that is merely full are the price.
 
 ## A host that is over 250 ms from its leader (K47)
 

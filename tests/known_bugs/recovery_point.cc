@@ -34,15 +34,6 @@ Status start_and_rest(node::Group& group) {
   return {};
 }
 
-TEST(KnownBug, AThinRouteOnALongLinkHoldsNoImageBack) {
-  node::Group group(1, kLarge);
-  group.world.network().between_sites().delay = {200ms, 202ms};
-  fake::LinkConditions& route = group.world.network().own_route("east-1");
-  ASSERT_OK(start_and_rest(group));
-  route.bytes_per_second = 150 * kKiB;
-  expect_the_image_to_follow(group);
-}
-
 // Writes are journaled many to a job, so they keep up.
 TEST(KnownBug, AHostThatShipsSlowlyAtAnyPriorityHoldsNoImageBack) {
   node::Group group(1, kLarge);
@@ -50,58 +41,6 @@ TEST(KnownBug, AHostThatShipsSlowlyAtAnyPriorityHoldsNoImageBack) {
   fake::Timing& timing = group.machine("east-1").timing();
   timing.urgent_job = timing.background_job = {300ms, 300ms};
   expect_the_image_to_follow(group);
-}
-
-TEST(KnownBug, AHostWhoseNetworkFlapsHoldsNoImageBack) {
-  Cluster cluster(1, Shape{.cut_period = 100ms, .mirrors = config::Mirrors::kOn});
-  cluster.network().between_sites().delay = {17ms, 19ms};
-  ASSERT_OK(cluster.start(kLight));
-  cluster.run_for(3s);
-  const std::string number = cluster.fresh_status("east").leader == "east-0" ? "1" : "0";
-  const std::string host = "east-" + number;
-  const Client& client = cluster.traffic().client("east", "s" + number);
-  auto& without_etcd = cluster.world().etcd("east").faults().unreachable_from;
-  auto flap = [&] {
-    cluster.network().isolate(host);
-    without_etcd = {host};
-    cluster.run_for(8s);
-    cluster.network().rejoin(host);
-    without_etcd.clear();
-  };
-  flap();
-  auto answers_unmirrored = [&, before = client.answers()] {
-    const auto shard = first_shard_of(cluster, host);
-    return client.answers() > before && shard.phase() == admin::proto::ShardStatus::SERVING &&
-           !shard.is_mirrored();
-  };
-  std::ignore = cluster.await("an answer", answers_unmirrored, 5s);
-  for (int count = 0; count < 5; ++count) {
-    flap();
-    cluster.run_for(50ms);
-  }
-  SCOPED_TRACE("the promise");
-  EXPECT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30);
-}
-
-// Each disk stands still for up to 3 s, and then works for a few milliseconds.
-TEST(KnownBug, StandbyDisksThatStallOftenHoldNoImageBack) {
-  Cluster cluster(1, Shape{.journal_bytes = 32 * kMiB, .cut_period = 100ms});
-  ASSERT_OK(cluster.start(kLight));
-  fake::World& world = cluster.world();
-  Lifetime lifetime;
-  std::function<void(std::string)> toggle = [&](const std::string& node) {
-    Nanos& delay = cluster.machine(node).timing().disk;
-    delay = delay == 0ns ? 1h : 0h;
-    world.after(world.random().between(1ms, delay == 0ns ? 2ms : 3000ms),
-                lifetime.guard([&, node] { toggle(node); }));
-  };
-  toggle("west-0");
-  toggle("west-1");
-  for (int second = 0; second < 90; ++second) {
-    cluster.run_for(1s);
-    SCOPED_TRACE("the promise");
-    ASSERT_LT(cluster.fresh_status("west").lag.value_or(1h) / 1s, 30) << second;
-  }
 }
 
 // A volume is removed, and the standby is promoted before it has heard of that.

@@ -499,7 +499,9 @@ void Guard::change_key() {
   if (!key_.is_known() || (is_settled && now >= next_read_)) return read();
   if (is_settled) return step_aside_if_stuck();
   if (!proposed_.empty()) {
-    if (end_of(proposed_) >= answerable_)
+    // The standby may hold all before a seal, so no later one may lie before it.
+    const Lsn sealed = is_displaced_ ? std::min(Lsn{key_.value().end()}, store_.head()) : Lsn{};
+    if (end_of(proposed_) >= std::max(answerable_, sealed))
       write(mirror::ShardKey::MIRRORED, std::exchange(proposed_, {}));
     return;
   }
@@ -509,6 +511,12 @@ void Guard::change_key() {
   // The standby may hold all before a seal, so a power cut must not take that from this disk.
   if (is_displaced_ && store_.durable() < std::min(Lsn{key_.value().end()}, store_.head())) {
     return timer_->set(kSealingTick);
+  }
+  // A node that has just come back may go again, and nobody could stand in on ALONE.
+  if (is_displaced_ && !sealed_until_ && key_.value().state() == mirror::ShardKey::SEALED &&
+      Lsn{key_.value().end()} <= store_.head() && rule_holds("return-to-mirrors-at-once")) {
+    sealed_until_ = pulse_.running_time() + kLongestSealedStart;
+    if (mirrors_before_unsealing()) return timer_->set(0ns);
   }
   // If it is this node that hears nobody, it would not hear of the swap either. It would then
   // answer no write, and nobody could take over.
@@ -656,7 +664,10 @@ void Guard::on_etcd_answer() {
   if (key_.is_known() && !(adopted_ && adopted_->is(key_.entry()))) adopt();
   const Nanos now = env_.clock.steady();
   next_read_ = now + options_.read_interval;
-  if (!key_.is_known()) next_call_ = now + kRetryDelay;
+  if (!key_.is_known()) {
+    next_call_ = now + kRetryDelay;
+    sealed_until_.reset();  // It has its time again when it is back.
+  }
   is_hearing_etcd_ = key_.is_known();
   step();
   is_hearing_etcd_ = false;

@@ -179,6 +179,7 @@ void Neighbours::copy_from_journal(const std::shared_ptr<Link>& link, Lsn from) 
 
 void Neighbours::close_all(const Error& reason) {
   for (const auto& link : std::exchange(links_, {})) link->close(reason);
+  shunned_until_.clear();  // The failures were probably this node's own.
   list_links({});
 }
 

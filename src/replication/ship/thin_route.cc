@@ -1,6 +1,7 @@
 #include "ship/thin_route.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/rules.h"
 
@@ -12,7 +13,9 @@ constexpr Nanos kLeastQueue = 100ms;
 // Races take from a link that is slow for everybody.
 constexpr Nanos kFirstRest = 8s;
 constexpr Nanos kLongestRest = 64s;
-constexpr std::uint64_t kHeatsInSpell = 3;  // A heat has that part of what a spell has delivered.
+// A heat has what the present way delivers in the longer of these times.
+constexpr Nanos kShortestHeat = kSpell / 3;
+constexpr int kRoundTripsInHeat = 8;
 constexpr std::uint64_t kLeastHeatBytes = 64 * kKiB;
 constexpr std::uint64_t kMostHeatBytes = 8 * kMiB;
 constexpr Nanos kReturnInterval = 20s;
@@ -30,7 +33,7 @@ void ThinRoute::note_receipt(std::uint64_t bytes, Nanos round_trip) {
   least_round_trip_ = std::min(least_round_trip_, round_trip);
   if (!spell_) return;
   spell_->bytes += bytes;
-  if (round_trip - least_round_trip_ > std::max(least_round_trip_ / 2, kLeastQueue)) {
+  if (round_trip - least_round_trip_ > kLeastQueue) {
     spell_->queued_bytes += bytes;
   }
 }
@@ -44,7 +47,11 @@ void ThinRoute::look(bool is_behind, bool lacks_a_receipt) {
   if (!lacks_a_receipt && spell.queued_bytes <= spell.bytes / 2) return;
   if (std::exchange(queued_at_, now) < now - kFirstRest) rest_ = {};
   if (race_ || raced_at_ > now - rest_ || !rule_holds("leave-a-thin-route")) return;
-  race(std::clamp(spell.bytes / kHeatsInSpell, kLeastHeatBytes, kMostHeatBytes));
+  // A probe opens a channel first, and the thin way must take twice as long in all.
+  const Nanos round_trip = least_round_trip_ == Nanos::max() ? 0ns : least_round_trip_;
+  const Nanos heat = std::max(kShortestHeat, kRoundTripsInHeat * round_trip);
+  const double bytes = static_cast<double>(spell.bytes) * to_seconds(heat) / to_seconds(kSpell);
+  race(std::clamp<std::uint64_t>(std::llround(bytes), kLeastHeatBytes, kMostHeatBytes));
 }
 
 void ThinRoute::on_stream_end() {
