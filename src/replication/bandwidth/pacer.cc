@@ -1,6 +1,7 @@
 #include "bandwidth/pacer.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "bandwidth/cap.h"
 #include "wire/pack.h"
@@ -10,7 +11,12 @@ namespace tidemark::bandwidth {
 namespace {
 
 constexpr Nanos kGrantInterval = 10ms;
+// Rates must add up to the cap, so all change together, which costs a message to every shard.
+constexpr Nanos kRateIntervalWhileHeld = 50ms;
+constexpr Nanos kRateInterval = 500ms;
 constexpr Nanos kCapInterval = 1s;
+// Of a full link. Fewer shards may all be late for a busy host, and have little to put in order.
+constexpr std::size_t kLeastWitnesses = 3;
 constexpr Nanos kStuckAfter = 3s;
 constexpr std::uint64_t kLeastUsefulRate = 64 * kKiB;  // A second. It pays for a batch in time.
 
@@ -60,32 +66,77 @@ void Pacer::on_demands(wire::CallerId caller, const proto::Demands& demands) {
     member.demand = {demand.next_cut(), demand.waiting_bytes() + demand.owed_bytes(),
                      demand.in_flight_bytes(), demand.is_behind()};
     const std::chrono::microseconds round_trip(demand.round_trip_us());
+    member.uptake.note(
+        {demand.in_flight_bytes(), demand.delivered_bytes(), round_trip, demand.owed_bytes() > 0},
+        env_.clock.steady());
     link_.add_delivered(demand.delivered_bytes(), round_trip, env_.clock.steady());
   }
   if (!grant_timer_->is_set()) grant_timer_->set(kGrantInterval * slowdown(shards_.size()));
 }
 
-void Pacer::grant() {
-  // Until then the nodes keep to the cap that the last leader gave them.
-  if (!has_asked_for_cap_ || members_.empty()) return;
+std::vector<Nanos> Pacer::fresh_round_trips() const {
+  std::vector<Nanos> all;
+  for (const auto& [shard, member] : members_) {
+    if (const auto fresh = member.uptake.fresh_round_trip(env_.clock.steady())) {
+      all.push_back(*fresh);
+    }
+  }
+  std::ranges::sort(all);
+  return all;
+}
+
+std::vector<Demand> Pacer::usable_demands(std::span<const Nanos> round_trips) {
+  const Nanos now = env_.clock.steady();
   std::vector<Demand> demands;
   demands.reserve(members_.size());
   for (auto& [shard, member] : members_) {
-    member.note_progress(false, env_.clock.steady());
-    demands.push_back(member.is_stuck ? Demand{} : member.demand);
+    member.note_progress(false, now);
+    Demand& demand = demands.emplace_back(member.is_stuck ? Demand{} : member.demand);
+    if (member.is_stuck) continue;
+    if (!round_trips.empty()) {
+      demand.in_flight_bytes =
+          member.uptake.bytes_on_the_link(round_trips[(round_trips.size() - 1) / 2]);
+    }
+    demand.usable_bytes_per_second = member.uptake.usable_rate(
+        demand.waiting_bytes, member.granted.value_or(Share{}).bytes_per_second, cap_, now);
   }
+  return demands;
+}
+
+bool Pacer::are_rates_due() const {
+  const Nanos now = env_.clock.steady();
+  const Nanos waited = (now - rated_at_) / slowdown(shards_.size());
+  return must_rate_ || waited >= kRateInterval ||
+         std::ranges::any_of(std::views::values(members_), [&](const Member& member) {
+           return !member.granted ||
+                  (waited >= kRateIntervalWhileHeld && member.uptake.is_held_by_its_rate(now));
+         });
+}
+
+void Pacer::grant() {
+  // Until then the nodes keep to the cap that the last leader gave them.
+  if (!has_asked_for_cap_ || members_.empty()) return;
+  const std::vector<Nanos> round_trips = fresh_round_trips();
+  const std::vector<Demand> demands = usable_demands(round_trips);
+  const bool rates_change = are_rates_due();
+  if (rates_change) rated_at_ = env_.clock.steady();
+  must_rate_ = false;
   auto shares = share_out(demands, link_.bytes(), cap_);
   // With no backlog there is nothing to put in order, and a window would only delay a rise in load.
   const bool is_open =
       !link_.has_standing_queue() && std::ranges::none_of(demands, &Demand::is_behind);
+  const bool is_nearly_full =
+      cap_ == 0 && link_.is_nearly_full() && round_trips.size() >= kLeastWitnesses;
   for (Share& share : shares) {
     share.is_open = is_open;
-    share.is_nearly_full = cap_ == 0 && link_.is_nearly_full();
+    share.is_nearly_full = is_nearly_full;
   }
 
   auto share = shares.begin();
   for (auto& [shard, member] : members_) {
-    if (!member.granted || is_worth_granting(*member.granted, *share)) {
+    if (!rates_change) share->bytes_per_second = member.granted->bytes_per_second;
+    if (!member.granted || share->bytes_per_second != member.granted->bytes_per_second ||
+        is_worth_granting(*member.granted, *share)) {
       member.granted = *share;
       proto::Grant grant;
       grant.set_shard(shard);
@@ -114,7 +165,8 @@ void Pacer::read_cap() {
                        kCapFormat);
       }
       const bool is_set = is_known && value->is_set();
-      cap_ = is_set ? value->bytes_per_second() : configured_cap_;
+      const std::uint64_t cap = is_set ? value->bytes_per_second() : configured_cap_;
+      must_rate_ |= std::exchange(cap_, cap) != cap;
     }
     grant();
   }));

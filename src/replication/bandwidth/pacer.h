@@ -5,11 +5,13 @@
 
 #include <map>
 #include <set>
+#include <span>
 #include <string>
 
 #include "bandwidth/bandwidth.pb.h"
 #include "bandwidth/link_window.h"
 #include "bandwidth/share.h"
+#include "bandwidth/uptake.h"
 #include "wire/callers.h"
 
 namespace tidemark::bandwidth {
@@ -30,6 +32,7 @@ class Pacer {
   struct Member {
     wire::CallerId caller{};
     Demand demand;
+    Uptake uptake;
     std::optional<Share> granted;
     Nanos moved_at{};  // Or had no use for the link, or no share to speak of.
     bool is_stuck = false;
@@ -38,6 +41,9 @@ class Pacer {
   };
 
   void on_demands(wire::CallerId caller, const proto::Demands& demands);
+  std::vector<Nanos> fresh_round_trips() const;  // Sorted.
+  std::vector<Demand> usable_demands(std::span<const Nanos> round_trips);
+  bool are_rates_due() const;
   void grant();
   void read_cap();
 
@@ -46,6 +52,8 @@ class Pacer {
   std::set<std::string> shards_;
   std::uint64_t configured_cap_;
   std::uint64_t cap_;
+  Nanos rated_at_{};
+  bool must_rate_ = true;  // The cap has changed since.
   bool has_asked_for_cap_ = false;
   env::Revision unknown_cap_{};  // The last one that was logged.
   std::map<std::string, Member> members_;

@@ -8,8 +8,10 @@ namespace tidemark::bandwidth {
 namespace {
 
 constexpr double kFirstStepBytes = 256 * kKiB;
-constexpr double kIdleWeightBytes = 512;  // Under a cap, keeps an idle shard's cuts moving.
-constexpr double kHalvingLeadCuts = 8;    // A shard this far ahead gets half as much.
+// Under a cap, these two keep an idle shard's cuts moving.
+constexpr double kIdleBytesPerSecond = 4 * kKiB;
+constexpr double kReservedShare = 0.01;
+constexpr double kHalvingLeadCuts = 8;  // A shard this far ahead gets half as much.
 constexpr double kMostHalvings = 60;
 constexpr std::uint64_t kLeastFreeWindowBytes = 128 * kKiB;
 constexpr std::uint64_t kLeastWindowBytes = 1 * kKiB;  // Any window admits a whole batch.
@@ -85,20 +87,27 @@ std::vector<Share> share_out(const std::vector<Demand>& demands, std::uint64_t l
   }
   if (cap == 0) return shares;
 
-  // Under a cap the link has room, so the rates divide what is in flight: then the oldest go first.
-  double budget = kFirstStepBytes;
-  for (const Demand& demand : demands) budget += static_cast<double>(demand.in_flight_bytes);
-  const double all = fill(claims, budget) + kIdleWeightBytes * static_cast<double>(claims.size());
+  // Rates go to the oldest first too, as far as they can use them.
   for (std::size_t i = 0; i < claims.size(); ++i) {
-    const double part = (claims[i].taken + kIdleWeightBytes) / all;
-    shares[i].bytes_per_second = 1 + static_cast<std::uint64_t>(static_cast<double>(cap) * part);
+    claims[i].wanted = demands[i].usable_bytes_per_second;
+  }
+  const double spare =
+      static_cast<double>(cap) - fill(claims, (1 - kReservedShare) * static_cast<double>(cap));
+  // A shard's load varies by the root of its size.
+  auto need_for_spare = [](const Claim& claim) {
+    return std::sqrt(claim.taken + kIdleBytesPerSecond);
+  };
+  double all = 0;
+  for (const Claim& claim : claims) all += need_for_spare(claim);
+  for (std::size_t i = 0; i < claims.size(); ++i) {
+    const double rate = claims[i].taken + spare * need_for_spare(claims[i]) / all;
+    shares[i].bytes_per_second = 1 + static_cast<std::uint64_t>(rate);
   }
   return shares;
 }
 
 bool is_worth_granting(const Share& granted, const Share& next) {
-  return next.bytes_per_second != granted.bytes_per_second || next.is_open != granted.is_open ||
-         next.is_nearly_full != granted.is_nearly_full ||
+  return next.is_open != granted.is_open || next.is_nearly_full != granted.is_nearly_full ||
          !is_near(granted.window_bytes, next.window_bytes);
 }
 

@@ -13,7 +13,8 @@ struct Demand {
   std::uint64_t next_cut = 0;
   std::uint64_t waiting_bytes = 0;
   std::uint64_t in_flight_bytes = 0;
-  bool is_behind = false;  // What waits is several cuts old.
+  bool is_behind = false;              // What waits is several cuts old.
+  double usable_bytes_per_second = 0;  // Of a cap. The leader fills it in: see uptake.h.
 };
 
 struct Share {
@@ -34,7 +35,7 @@ inline constexpr std::uint64_t kLeaderlessWindowBytes = 256 * kKiB;
 std::vector<Share> share_out(const std::vector<Demand>& demands, std::uint64_t link_window_bytes,
                              std::uint64_t cap);
 
-// Whether `next` differs enough from `granted` to be worth a message. A new rate always is.
+// Whether `next` differs enough from `granted` to be worth a message. Rates are left out.
 bool is_worth_granting(const Share& granted, const Share& next);
 
 }  // namespace tidemark::bandwidth

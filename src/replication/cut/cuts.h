@@ -1,8 +1,8 @@
 // Cuts, for one node of the source site. Loop thread only.
 //
 // Every node follows the leader's clock and vouches for its shards. The node that is the leader
-// also sets the grid of cut times, collects the vouches and numbers the complete cuts. Two nodes
-// that both think they lead cost cuts, never a wrong one.
+// also sets the grid of cut times, and numbers each cut once it is due. Two nodes that both think
+// they lead cost cuts, never a wrong one.
 #pragma once
 
 #include <algorithm>

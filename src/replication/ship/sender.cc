@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "ship/layout.h"
+#include "ship/transmitter.h"
 #include "wire/pack.h"
 
 namespace tidemark::ship {
@@ -17,6 +18,11 @@ constexpr std::uint64_t kStepsInProbe = 4;  // Under a cap, where the stream wai
 constexpr Nanos kLongestRedial = 4s;
 
 }  // namespace
+
+std::uint64_t lowest_wanted_cut(const proto::Ack& ack) {
+  const bool may_join = ack.is_outsider() && ack.has_whole() && ack.has_lacks();
+  return may_join ? ack.lacks().number() : ack.lowest_live_cut();
+}
 
 Sender::Sender(env::Env env, Outbox& outbox, dedup::Finder& finder, bandwidth::Client& pacing,
                Terms terms, Events events)
@@ -46,6 +52,16 @@ Sender::Sender(env::Env env, Outbox& outbox, dedup::Finder& finder, bandwidth::C
                                                 : kStepsInProbe * allowance_.step_bytes();
                                    },
                                    [this](std::uint64_t bytes) { allowance_.on_sent(bytes); }});
+}
+
+Sender::~Sender() = default;
+
+bool Sender::is_held_by_the_link() const {
+  return transmitter_ && transmitter_->is_held_by_the_link();
+}
+
+bool Sender::awaits_disk() const {
+  return resume_ || (transmitter_ && transmitter_->awaits_disk());
 }
 
 void Sender::on_progress() {

@@ -5,14 +5,22 @@
 #include <string>
 
 #include "bandwidth/client.h"
+#include "dedup/finder.h"
+#include "env/loan.h"
 #include "ship/haste.h"
 #include "ship/outage_log.h"
 #include "ship/outbox.h"
+#include "ship/peer_clock.h"
 #include "ship/resume.h"
 #include "ship/standby_line.h"
-#include "ship/transmitter.h"
 
 namespace tidemark::ship {
+
+class Transmitter;
+
+// A shard that is left behind can still join with the committed cut. A far host learns of its cut
+// last, so the others' commit of it often comes first.
+std::uint64_t lowest_wanted_cut(const proto::Ack& ack);
 
 struct SenderStatus {
   bool is_connected = false;
@@ -62,6 +70,7 @@ class Sender {
   // Only this sender may use `finder` while it lives.
   Sender(env::Env env, Outbox& outbox, dedup::Finder& finder, bandwidth::Client& pacing,
          Terms terms, Events events);
+  ~Sender();
 
   // The nodes that hold a copy of the shard. Whichever leads the copies takes the stream.
   void aim_at(std::vector<std::string> nodes) { standby_.aim_at(std::move(nodes)); }
@@ -77,8 +86,8 @@ class Sender {
   std::optional<Lsn> delivered() const;
   bool is_compared() const { return delivered_ && delivered_->round() != 0; }
   bool is_shipping() const { return transmitter_ != nullptr; }
-  bool is_held_by_the_link() const { return transmitter_ && transmitter_->is_held_by_the_link(); }
-  bool awaits_disk() const { return resume_ || (transmitter_ && transmitter_->awaits_disk()); }
+  bool is_held_by_the_link() const;
+  bool awaits_disk() const;
 
  private:
   void on_dial();

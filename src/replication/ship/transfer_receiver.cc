@@ -1,6 +1,7 @@
 #include "ship/transfer_receiver.h"
 
 #include "base/join.h"
+#include "ship/codec.h"
 #include "ship/digest_line.h"
 #include "wire/record.h"
 

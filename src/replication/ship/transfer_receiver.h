@@ -5,12 +5,13 @@
 #include <set>
 
 #include "ship/batch.h"
-#include "ship/codec.h"
 #include "ship/original.h"
 #include "ship/transfer_protocol.h"
 #include "wire/callers.h"
 
 namespace tidemark::ship {
+
+class Decompressor;
 
 class TransferReceiver {
  public:

@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "bandwidth/horizon.h"
+#include "ship/sender.h"
 #include "wire/extents.h"
 #include "wire/pack.h"
 
@@ -46,11 +47,6 @@ Result<env::Message> read_and_compress(Draft& draft, env::Loan<dedup::Finder>::A
 }
 
 }  // namespace
-
-std::uint64_t lowest_wanted_cut(const proto::Ack& ack) {
-  const bool may_join = ack.is_outsider() && ack.has_whole() && ack.has_lacks();
-  return may_join ? ack.lacks().number() : ack.lowest_live_cut();
-}
 
 Transmitter::Transmitter(env::Env env, Outbox& outbox, bandwidth::Allowance& allowance,
                          env::Worker& worker, const env::Loan<dedup::Finder>& finder,

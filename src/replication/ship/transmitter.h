@@ -23,10 +23,6 @@ class Horizon;
 
 namespace tidemark::ship {
 
-// A shard that is left behind can still join with the committed cut. A far host learns of its cut
-// last, so the others' commit of it often comes first.
-std::uint64_t lowest_wanted_cut(const proto::Ack& ack);
-
 class Transmitter {
  public:
   struct Events {

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "bandwidth/pacer.h"
 #include "base/rules.h"
 #include "config/address.h"
 #include "group/companions.h"
@@ -176,6 +177,8 @@ cut::Options SourceSite::cut_options() const {
           // Second copies have one image, and rely on cuts stopping when a shard's owner is lost.
           .passes_laggards = !interim_.feeds_second_copies()};
 }
+
+SourceSite::~SourceSite() = default;
 
 void SourceSite::follow(const wire::SiteRecord& record) {
   const bool has_moved = wire::add_moves_of(epoch_, record.epoch());

@@ -6,7 +6,6 @@
 #include <memory>
 
 #include "bandwidth/client.h"
-#include "bandwidth/pacer.h"
 #include "config/config.h"
 #include "cut/cuts.h"
 #include "rejoin/interim.h"
@@ -14,6 +13,10 @@
 #include "source/confirmation.h"
 #include "status/admin.pb.h"
 #include "takeover/station.h"
+
+namespace tidemark::bandwidth {
+class Pacer;
+}
 
 namespace tidemark::source {
 
@@ -25,6 +28,7 @@ class SourceSite {
   SourceSite(env::Env env, const config::Config& config, const config::Node& node,
              const group::ConfigKeeper& keeper, const wire::SiteRecord& record,
              const std::function<void(const wire::SiteRecord&)>& on_news);
+  ~SourceSite();
 
   void follow(const wire::SiteRecord& record);
   void set_leader(const std::string& leader);

@@ -3,6 +3,8 @@
 #include "base/birth.h"
 #include "base/rules.h"
 #include "ship/layout.h"
+#include "ship/receiver.h"
+#include "ship/relay.h"
 #include "site/patience.h"
 #include "standby/later_cuts.h"
 #include "wire/members.h"
@@ -38,6 +40,8 @@ Replica::Replica(env::Env env, ship::Terms terms, std::string partner, Events ev
       uncalled_(env.loop.timer([this] { lead_if_uncalled(); })),
       grace_(env.loop.timer([this] { end_grace(); })),
       reach_timer_(env.loop.timer([this] { check_reach(); })) {}
+
+Replica::~Replica() = default;
 
 Result<std::unique_ptr<Replica>> Replica::start(env::Env env, store::Store& store,
                                                 ship::Terms terms, std::string partner,
@@ -255,6 +259,10 @@ void Replica::on_batch(const ship::Pieces& pieces, ByteView data, const ship::pr
   // That vouches only for this copy: where a first copy has not come, the partner's file differs.
   if (was_compared && rule_holds("compare-the-partner-too")) return start_relay();
   relay_->forward(pieces, data, head);
+}
+
+const ship::proto::Progress* Replica::confirmed() const {
+  return relay_ ? relay_->confirmed() : nullptr;
 }
 
 void Replica::on_confirmed() {

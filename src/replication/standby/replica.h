@@ -8,11 +8,17 @@
 
 #include <memory>
 
-#include "ship/receiver.h"
-#include "ship/relay.h"
+#include "ship/inbox.h"
+#include "ship/recent_changes.h"
+#include "ship/vitals.h"
 #include "site/site.pb.h"
 #include "status/admin.pb.h"
 #include "takeover/tail_reader.h"
+
+namespace tidemark::ship {
+class Receiver;
+class Relay;
+}  // namespace tidemark::ship
 
 namespace tidemark::standby {
 
@@ -34,6 +40,7 @@ class Replica {
                                                 ship::Terms terms, std::string partner,
                                                 ship::Commitment stored, Events events);
   Replica(env::Env env, ship::Terms terms, std::string partner, Events events);
+  ~Replica();
 
   ship::Inbox& inbox() const { return *inbox_; }
   bool is_sick() const { return vitals_ && vitals_->is_sick(); }
@@ -84,7 +91,7 @@ class Replica {
   // For a moment after the copies part, only cuts that both hold are offered. Else each short
   // absence would leave the committed cut on one node.
   bool waits_for_partner() const;
-  const ship::proto::Progress* confirmed() const { return relay_ ? relay_->confirmed() : nullptr; }
+  const ship::proto::Progress* confirmed() const;
 
   env::Env env_;
   ship::Terms terms_;

@@ -242,5 +242,11 @@ TEST_F(Opening, SoDoesAQueueOnTheLink) {
   EXPECT_TRUE(is_open_after(35ms));
 }
 
+TEST_F(Opening, ALoneShardsLateReceiptsDoNotPassForAFullLink) {
+  is_open_after(35ms);
+  is_open_after(45ms);
+  EXPECT_FALSE(a.is_nearly_full());
+}
+
 }  // namespace
 }  // namespace tidemark::bandwidth

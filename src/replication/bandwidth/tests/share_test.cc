@@ -40,7 +40,7 @@ TEST(Share, RatesAddUpToTheCapAndNoneIsUnlimited) {
     std::vector<Demand> demands(1 + random.below(40));
     for (Demand& demand : demands) {
       const auto any = [&] { return random.chance(0.2) ? 0 : random.next() >> random.below(64); };
-      demand = {any(), any(), any()};
+      demand = {any(), any(), any(), false, static_cast<double>(any())};
     }
     const std::uint64_t cap = 100'000 + random.below(kGiB);
     std::uint64_t total = 0;
