@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""Pauses parts of the standby for 4 s each, and gives the peaks of the source's lag. Needs root.
+"""Pauses machines for 4 s each, and gives the peaks of the other site's lag. Needs root.
 
     experiments/lag/silent.py BIN ETCD_HEARTBEAT_MS ETCD_ELECTION_MS [node|leader|etcd|both]...
+    experiments/lag/silent.py BIN ETCD_HEARTBEAT_MS ETCD_ELECTION_MS [host|leading-host]... [--set=...]
 """
 import json
 import os
@@ -14,7 +15,9 @@ import time
 from pathlib import Path
 
 
-def measure(folder: str, scratch: Path, victims: tuple[str, ...]) -> None:
+def measure(folder: str, scratch: Path, words: tuple[str, ...]) -> None:
+    victims = [word for word in words if not word.startswith("--")]
+    site, other = ("east", "west") if "host" in victims[0] else ("west", "east")
     config, record = f"--config={scratch}/lab/cluster.toml", f"--record={scratch}/record"
 
     def run(program: str, *words: str) -> str:
@@ -24,18 +27,20 @@ def measure(folder: str, scratch: Path, victims: tuple[str, ...]) -> None:
         run("tidemark-lab", *words, f"--dir={scratch}/lab")
 
     def members_of(victim: str) -> list[str]:
-        status = json.loads(run("tidemark", "status", config, "--site=west", "--json", "--local",
-                                "--details"))
+        status = json.loads(run("tidemark", "status", config, f"--site={site}", "--json",
+                                "--local", "--details"))
         busiest = max((sum(shard["is_connected"] for shard in node["shards"]), name)
                       for name, node in status["nodes"].items() if name != status["leader"])
         etcd = max((int(term), log.stem) for log in scratch.glob("lab/logs/west-etcd-*.log")
                    for term in re.findall(r"became leader at term (\d+)", log.read_text()))
         return {"node": [busiest[1]], "leader": [status["leader"]], "etcd": [etcd[1]],
-                "both": [status["leader"], etcd[1]]}[victim]
+                "both": [status["leader"], etcd[1]], "host": [busiest[1]],
+                "leading-host": [status["leader"]]}[victim]
     try:
-        lab("up", "--hosts=6", "--standby-nodes=3", "--split", "--volume-size=64MiB")
+        lab("up", "--hosts=6", "--standby-nodes=3", "--split", "--volume-size=64MiB",
+            *(word for word in words if word not in victims))
         load = subprocess.Popen([f"{folder}/tidemark-lab", "load", config, record, "--site=east",
-                                 "--mix=peak", "--rate=3000", "--watch-lag=east",
+                                 "--mix=peak", "--rate=3000", f"--watch-lag={other}",
                                  f"--duration={3 + 9 * len(victims)}s"], stdout=subprocess.DEVNULL)
         time.sleep(3)
         began = []

@@ -54,3 +54,5 @@ shards back by themselves. Equal shares were not measured with large journals.
 Rates first followed the windows. But a shard under a cap cannot fill its window, and is granted
 only twice what it has in flight, so the oldest shard's part decayed. In the unit test a quiet shard
 ran 8,700 cuts ahead. Rates now divide what is in flight, by the same weights.
+
+That failed behind a slow standby, and [they now go by use](unused-shares.md).

@@ -68,7 +68,7 @@ void Pacer::on_demands(wire::CallerId caller, const proto::Demands& demands) {
     const std::chrono::microseconds round_trip(demand.round_trip_us());
     member.uptake.note(
         {demand.in_flight_bytes(), demand.delivered_bytes(), round_trip, demand.owed_bytes() > 0},
-        env_.clock.steady());
+        slowdown(shards_.size()), env_.clock.steady());
     link_.add_delivered(demand.delivered_bytes(), round_trip, env_.clock.steady());
   }
   if (!grant_timer_->is_set()) grant_timer_->set(kGrantInterval * slowdown(shards_.size()));

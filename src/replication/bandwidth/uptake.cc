@@ -17,14 +17,14 @@ constexpr double kFirstStep = 1.0 / 32;  // Of the cap.
 
 }  // namespace
 
-void Uptake::note(const Report& report, Nanos now) {
+void Uptake::note(const Report& report, std::int64_t slowdown, Nanos now) {
   used_rate_ =
       used_rate(now) + static_cast<double>(report.delivered_bytes) / to_seconds(kRateMemory);
   reported_at_ = now;
-  if (report.is_in_debt) held_until_ = now + kHeldMemory;
+  if (report.is_in_debt) held_until_ = now + kHeldMemory * slowdown;
   if (report.round_trip > 0ns) {
     round_trip_ = report.round_trip;
-    delivered_at_ = now;
+    fresh_until_ = now + kFresh * slowdown;
   }
   if (std::exchange(in_flight_bytes_, report.in_flight_bytes) == 0 || report.round_trip > 0ns) {
     waiting_since_ = now;
@@ -32,7 +32,7 @@ void Uptake::note(const Report& report, Nanos now) {
 }
 
 std::optional<Nanos> Uptake::fresh_round_trip(Nanos now) const {
-  return delivered_at_ > now - kFresh ? std::optional(round_trip_) : std::nullopt;
+  return now < fresh_until_ ? std::optional(round_trip_) : std::nullopt;
 }
 
 std::uint64_t Uptake::bytes_on_the_link(Nanos usual_round_trip) const {

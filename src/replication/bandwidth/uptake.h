@@ -19,7 +19,7 @@ class Uptake {
     Nanos round_trip{};       // Zero if nothing was delivered.
     bool is_in_debt = false;  // It has sent more than its rate has paid for.
   };
-  void note(const Report& report, Nanos now);
+  void note(const Report& report, std::int64_t slowdown, Nanos now);  // See pacer.h.
 
   std::optional<Nanos> fresh_round_trip(Nanos now) const;
   // Of what it has in flight, if most shards see that round trip. The rest waits at its standby.
@@ -37,7 +37,7 @@ class Uptake {
   double used_rate_ = 0;  // As of the last report.
   Nanos round_trip_{};
   Nanos reported_at_{};
-  Nanos delivered_at_ = Nanos::min();
+  Nanos fresh_until_ = Nanos::min();
   Nanos waiting_since_{};  // For a delivery.
   Nanos held_until_ = Nanos::min();
 };
