@@ -90,7 +90,9 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Keeping cuts going without a source node](decisions/takeover.md)
 - [Transport: filling a long link from the loop that also serves NBD](decisions/transport.md)
 - [Two images](decisions/two-images.md)
+- [Sharing the link by what each shard can use](decisions/unused-shares.md)
 - [Three nodes vote on who owns a shard](decisions/votes.md)
+- [Should a silent host's mirrors vouch for its cuts?](decisions/vouching-mirrors.md)
 - [Who gives the site-wide answer](decisions/watch.md)
 - [A way back that destroys nothing](decisions/way-back.md)
 - [Who may write when a name has two users](decisions/who-may-write.md)
@@ -198,7 +200,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A restore took a copy's first image for none (N143)](bugs/first-image-taken-for-none.md)
 - [The deployment page's third step hung on the first host](bugs/first-start-hangs-systemctl.md)
 - [K53: a flap of the link cost a resync its progress](bugs/flap-changes-the-copy.md)
-- [N67: a host whose network flapped held the whole image for 43 s (open)](bugs/flapping-host.md)
+- [N67: a host whose network flapped held the whole image for 43 s](bugs/flapping-host.md)
 - [With a snapshot in place, one database's flood took every database's points](bugs/flood-behind-a-snapshot-takes-all-points.md)
 - [A connection spun when its socket ran dry inside a large message](bugs/flooded-reader-spins.md)
 - [A flush confirmed writes that a restore had taken back](bugs/flush-after-a-restore.md)
