@@ -2,7 +2,7 @@
 """Pauses machines for 4 s each, and gives the peaks of the other site's lag. Needs root.
 
     experiments/lag/silent.py BIN ETCD_HEARTBEAT_MS ETCD_ELECTION_MS [node|leader|etcd|both]...
-    experiments/lag/silent.py BIN ETCD_HEARTBEAT_MS ETCD_ELECTION_MS [host|leading-host]... [--set=S]
+    experiments/lag/silent.py BIN HEARTBEAT_MS ELECTION_MS [host|leading-host]... [--set=S]
 """
 import json
 import os
