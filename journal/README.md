@@ -12,6 +12,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Changed blocks, and backups made of them](decisions/changed-blocks.md)
 - [Chaos on real processes](decisions/chaos.md)
 - [The checker and its load](decisions/checker.md)
+- [Buffers in the tree of checksums](decisions/checksum-buffers.md)
 - [Checksums wait in a log](decisions/checksum-log.md)
 - [Checksums at rest](decisions/checksums.md)
 - [CI: how labs and compilers share a machine](decisions/ci.md)
