@@ -23,8 +23,8 @@ struct LogOptions {
 
 // What a caller wrote must not move the reader's cursor, or pass for a line of its own.
 std::string printable(std::string text) {
-  std::ranges::replace_if(
-      text, [](unsigned char c) { return c < ' ' || c > '~'; }, '?');
+  auto is_odd = [](unsigned char c) { return c < ' ' || c > '~'; };
+  std::ranges::replace_if(text, is_odd, '?');
   return text;
 }
 
