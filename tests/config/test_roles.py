@@ -32,6 +32,7 @@ COMMANDS = {
     "drill stop --site west": OPERATOR,
     "verify --site west": OPERATOR,
     "limit none --site east": OPERATOR,
+    "limit db000 none --site east": OPERATOR,
     "reload --site east": OPERATOR,
     "certs revoke nobody --site east": OPERATOR,
 }

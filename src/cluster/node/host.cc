@@ -9,6 +9,7 @@
 #include "node/local_copies.h"
 #include "node/rack_changes.h"
 #include "notes/etcd_note.h"
+#include "status/locks.h"
 
 namespace tidemark::node {
 
@@ -182,6 +183,7 @@ Result<Host::DiskJob> Host::prepare(config::Document next) { return check(next.c
 Result<Host::DiskJob> Host::check(config::Config& next, bool is_dry_run) const {
   config::keep_own_part(next, config_, name());
   TRY(check_harmless(config_, next, name(), node_->status({}), !is_dry_run));
+  TRY(status::check_spares_locks(config_, next, name(), node_->status({}), !is_dry_run));
   TRY(events_.check(next));
   const bool receives =
       wire::role_of(node_->record(), config_.nodes.at(name()).site) != wire::Role::kSource;

@@ -6,6 +6,7 @@
 
 #include "access/etcd_desk.h"
 #include "access/keeper.h"
+#include "access/lock_guard.h"
 #include "access/tls_port.h"
 #include "bandwidth/cap_keeper.h"
 #include "cli/client_log.h"
@@ -13,6 +14,7 @@
 #include "cli/folder_claim.h"
 #include "cli/heap_trimmer.h"
 #include "cli/twin.h"
+#include "cli/write_rates.h"
 #include "config/load.h"
 #include "devices/desk.h"
 #include "env/copied_folder.h"
@@ -134,6 +136,14 @@ Status run_node(const NodeOptions& options) {
   bandwidth::CapKeeper etcd(world, self.site, self.data_dir);
   std::optional<node::Host> host;
   ClientLog clients(log);
+  WriteRates rates;
+  auto check_config = [&](const config::Config& next) -> Status {
+    if (wire::role_of(host->node().record(), self.site) == wire::Role::kSource) {
+      TRY(access::check_keeps_locked_volumes(keeper.decrees(), session.config(), next,
+                                             world.clock.wall()));
+    }
+    return devices.check(next);
+  };
   std::unique_ptr<monitor::Watch> watch;
   auto before_change = [&] {
     if (watch) watch->pause();
@@ -156,7 +166,7 @@ Status run_node(const NodeOptions& options) {
   host.emplace(
       env::Env{world.clock, world.loop, disk, world.network, etcd, log}, session.changing_config(),
       std::move(*seat),
-      node::Host::Events{[&](const config::Config& next) { return devices.check(next); },
+      node::Host::Events{check_config,
                          [&](const config::Config& first) {
                            setup::wait_for_devices(first, self.name);
                            return end_on_failure(devices.claim(first));
@@ -166,6 +176,7 @@ Status run_node(const NodeOptions& options) {
                            reserve.add_to_space_wanted(status);
                            admin::proto::Fitness& fitness = *status.mutable_fitness();
                            sentry.describe(fitness);
+                           rates.describe(fitness);
                            fitness.set_version(TIDEMARK_VERSION);
                            fitness.set_has_no_room_to_promote(reserve.is_missing());
                            if (host->has_node() && is_standby(host->node(), self.site)) {
@@ -197,6 +208,8 @@ Status run_node(const NodeOptions& options) {
   std::unique_ptr<env::Timer> rounds = world.loop.timer([&] {
     if (!end_on_failure(disk.check_in_place())) return;
     clients.follow(**server);
+    rates.follow(session.config(), keeper.decrees(), clients.by_volume(), **server,
+                 world.clock.steady());
     heap.tend(clients);
     runtime.set_excuse(why_idle(*host));
     if (host->has_node()) {

@@ -1,5 +1,7 @@
 #include <fmt/ranges.h>
 
+#include "access/lock_guard.h"
+#include "cli/decree.h"
 #include "cli/drill_command.h"
 #include "cli/output.h"
 #include "config/quantity.h"
@@ -22,6 +24,7 @@ struct SnapshotOptions {
   std::set<std::string> databases;
   std::optional<std::string> at;
   std::optional<std::string> keep;
+  std::optional<std::string> lock;
   std::optional<std::string> since;
   bool keeps_changes = false;
   bool may_be_partial = false;
@@ -33,6 +36,10 @@ std::string date_of(std::int64_t unix_ms) { return inspect::format_moment(unix_m
 
 std::string end_of(const SnapshotStatus& status) {
   return date_of(status.about.created_unix_ms() + status.about.keep_ms());
+}
+
+std::string end_of_lock(const SnapshotStatus& status) {
+  return date_of(status.about.created_unix_ms() + status.about.lock_ms());
 }
 
 // Of these databases, or of all that it was made of.
@@ -75,6 +82,7 @@ Json json_of(const Session& session, const SnapshotStatus& status) {
           {"created", date_of(about.created_unix_ms())},
           {"made_by", or_null(about.made_by())},
           {"expires", about.keep_ms() == 0 ? Json() : Json(end_of(status))},
+          {"locked_until", about.is_locked() ? Json(end_of_lock(status)) : Json()},
           {"databases", std::vector(about.databases().begin(), about.databases().end())},
           {"used_bytes", status.bytes},
           {"readable", check_whole(session, status).has_value()},
@@ -85,13 +93,46 @@ Json json_of(const Session& session, const SnapshotStatus& status) {
 
 void print_line(const Session& session, const SnapshotStatus& status) {
   const history::proto::NamedSnapshot& about = status.about;
-  fmt::print("{} {} cut {}, {}{}, kept until {}, of {}\n", about.name(),
+  fmt::print("{} {} cut {}, {}{}, kept until {}, {}of {}\n", about.name(),
              date_of(about.point().unix_ms()), about.point().cut().number(),
              about.keeps_only_changes() ? "only its changes, " : "",
              config::format_size(status.bytes), about.keep_ms() == 0 ? "deleted" : end_of(status),
+             about.is_locked() ? fmt::format("locked until {}, ", end_of_lock(status)) : "",
              status::name_a_few({about.databases().begin(), about.databases().end()}));
   for (const std::string& problem : problems_of(session, status))
     fmt::print(stderr, "{}\n", problem);
+}
+
+Result<Nanos> parse_lock(const Session& session, const SnapshotOptions& options, Nanos keep) {
+  if (!options.lock) return 0ns;
+  const auto lock = config::parse_duration(*options.lock);
+  if (!lock) return fail("--lock: {}", lock.error().message);
+  if (const Nanos most = session.config().history.longest_lock; *lock < 1s || *lock > most) {
+    return fail("--lock takes from 1s to history.longest_lock, which is {}",
+                config::format_duration(most));
+  }
+  if (keep != 0ns && keep < *lock) return fail("--keep is shorter than --lock");
+  if (options.key.role == pki::Role::kBackup)
+    return fail("only an operator's key may lock a snapshot");
+  return *lock;
+}
+
+Status tell_of_lock(Session& session, const SnapshotOptions& options, const SnapshotStatus& made) {
+  access::proto::Decree decree;
+  decree.set_kind(access::proto::Decree::LOCK);
+  decree.set_unix_ms(made.about.created_unix_ms() + made.about.lock_ms());
+  for (const std::string& database : options.databases.empty()
+                                         ? std::set<std::string>{access::kEveryDatabase}
+                                         : options.databases) {
+    decree.set_name(database);
+    if (const auto told = proclaim(session, decree); !told) {
+      return fail(
+          "it is locked, but a reload that does not reach this site could remove its "
+          "volumes: {}",
+          told.error().message);
+    }
+  }
+  return {};
 }
 
 Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& options) {
@@ -112,9 +153,12 @@ Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& opti
     if (*keep < 1s || *keep > kLongestKeep) return fail("--keep takes from 1s to 36500d");
     order.keep = *keep;
   }
-  const auto made =
-      session.await<Result<SnapshotStatus>>([&](auto done) { site.create(order, done); });
+  const auto lock = parse_lock(session, options, order.keep);
+  TRY(lock);
+  order.lock = *lock;
+  auto made = session.await<Result<SnapshotStatus>>([&](auto done) { site.create(order, done); });
   TRY(made);
+  made->about.set_is_locked(options.lock.has_value());
   report() = json_of(session, *made);
   if (!speaks_json()) print_line(session, *made);
   std::set<std::string> lacking;
@@ -127,7 +171,7 @@ Status create(Session& session, SiteSnapshots& site, const SnapshotOptions& opti
     fmt::print(stderr, "It lacks these databases, which were not protected at that cut: {}.\n",
                fmt::join(lacking, ", "));
   }
-  return {};
+  return options.lock ? tell_of_lock(session, options, *made) : Status{};
 }
 
 Status list(Session& session, SiteSnapshots& site, const SnapshotOptions& /*options*/) {
@@ -255,6 +299,8 @@ void add_snapshot_commands(CLI::App& app) {
   creating.add_option("--keep", options->keep, R"(Delete it after this time, such as "30d")");
   creating.add_flag("--expendable", options->is_expendable,
                     "End it early rather than let replication wait for disk space");
+  creating.add_option("--lock", options->lock, R"(Let no key end it for this time, such as "30d")")
+      ->excludes("--expendable", "--partial");
   add("list", "List the snapshots, oldest first", list);
   CLI::App& exporting =
       add("exports", "List a snapshot's volumes, each with its read-only NBD URI", list_exports);

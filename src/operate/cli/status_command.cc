@@ -11,6 +11,7 @@
 #include "os/tls_context.h"
 #include "pki/named_key.h"
 #include "status/block_health.h"
+#include "status/writers.h"
 
 namespace tidemark::cli {
 namespace {
@@ -23,6 +24,7 @@ constexpr Nanos kOtherSiteLead = 1500ms;  // It is asked this long before a samp
 struct StatusOptions {
   bool details = false;
   bool all = false;
+  bool top = false;
   bool watch = false;
   bool check = false;
   bool local = false;
@@ -40,6 +42,27 @@ bool is_worth_a_forecast(const status::Outlook& outlook) {
 void print_now(const std::string& text) {
   fmt::print("{}", text);
   std::fflush(stdout);
+}
+
+// Whichever site was named, only a source has clients.
+void show_writers(const status::Outlook& outlook, bool shows_all) {
+  constexpr std::size_t kMostShown = 10;
+  const bool is_there = outlook.there && outlook.here.role != wire::Role::kSource;
+  const auto writers = top_writers(*(is_there ? outlook.seen.there : outlook.seen.here).answers,
+                                   shows_all || speaks_json() ? SIZE_MAX : kMostShown);
+  Json& all = report()["top"] = Json::array();
+  if (!speaks_json()) {
+    fmt::print("\nWritten in the last 10 s, before compression:{}\n",
+               writers.empty() ? " nothing, where nodes answer" : "");
+  }
+  for (const auto& [database, rate, limit] : writers) {
+    all.push_back({{"database", database},
+                   {"written_bytes_per_second", rate},
+                   {"limit_bytes_per_second", limit == 0 ? Json() : Json(limit)}});
+    if (speaks_json()) continue;
+    fmt::print("  {:<14} {}/s{}\n", database, config::format_size(rate),
+               limit == 0 ? "" : fmt::format(", limited to {}/s", config::format_size(limit)));
+  }
 }
 
 // With the command's own certificate, unless a node of the site has spoken of that.
@@ -98,6 +121,7 @@ class StatusRun {
     } else {
       print_now(is_text ? prospects_as_text(now, options_.all) : verdict_as_text(now, verdict));
     }
+    if (options_.top) show_writers(now, options_.all);
     return verdict.health;
   }
 
@@ -195,6 +219,8 @@ void add_status_command(CLI::App& app) {
       .add_flag("--check", options->check,
                 "For a monitor: exit with 0 (ok), 1 (warning), 2 (critical) or 3 (unknown)")
       ->excludes(watch);
+  command.add_flag("--top", options->top, "Add the databases that write most, and their limits")
+      ->excludes("--watch", "--check");
   command.add_option("--max-lag", options->max_lag, "A greater lag is critical")
       ->capture_default_str();
 }

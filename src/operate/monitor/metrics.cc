@@ -268,6 +268,14 @@ std::string metrics_of(const config::Config& config, const config::Node& node, c
     sheet.add("database_served", "1 for each database that takes writes on this node.", 1,
               {"database", database});
   }
+  for (const auto& [database, rate] : view.own.fitness().written_bytes()) {
+    sheet.add("database_written_bytes_per_second", "By its clients, over the last 10 s.", rate,
+              {"database", database});
+  }
+  for (const auto& [database, rate] : view.own.fitness().write_limits()) {
+    sheet.add("database_write_limit_bytes_per_second", "Absent if there is none.", rate,
+              {"database", database});
+  }
   if (view.outlook) add_site(sheet, config, *view.outlook);
   return sheet.text();
 }

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "status/block_health.h"
+#include "status/writers.h"
 
 namespace tidemark::monitor {
 namespace {
@@ -80,6 +81,17 @@ Json shards_of(const status::Outlook& outlook) {
   return shards;
 }
 
+Json writers_of(const status::Outlook& outlook) {
+  constexpr std::size_t kMostShown = 5;
+  const bool is_there = outlook.there && outlook.here.role != wire::Role::kSource;
+  Json writers = Json::array();
+  for (const auto& [database, rate, limit] :
+       top_writers(*(is_there ? outlook.seen.there : outlook.seen.here).answers, kMostShown)) {
+    writers.push_back({{"database", database}, {"rate", rate}, {"limit", limit}});
+  }
+  return writers;
+}
+
 Json outlook_of(const config::Config& config, const status::Outlook& outlook) {
   Json sites = Json::array(
       {site_of(config, outlook.here, *outlook.seen.here.answers, outlook.has_no_standby)});
@@ -105,6 +117,7 @@ Json outlook_of(const config::Config& config, const status::Outlook& outlook) {
           {"exposures", outlook.exposures},
           {"problems", std::vector<std::string>(problems.begin(), problems.end())},
           {"shards", shards_of(outlook)},
+          {"writers", writers_of(outlook)},
           {"sites", std::move(sites)}};
 }
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "status/grouped.h"
+#include "status/locks.h"
 #include "status/problem_code.h"
 #include "status/site_status.h"
 #include "wire/images.h"
@@ -60,6 +61,7 @@ void add_what_one_copy_has(const config::History& settings, const std::string& s
     };
     std::map<std::string, std::vector<std::string>> unshared;  // By the node that lacks them.
     for (const admin::proto::History::Snapshot& snapshot : own->snapshots()) {
+      if (snapshot.obstacle() == kNotShared) continue;  // The copies' lists show that.
       if (!snapshot.obstacle().empty()) unshared[snapshot.obstacle()].push_back(snapshot.name());
     }
     for (const auto& [other, names] : unshared) {

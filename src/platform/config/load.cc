@@ -84,12 +84,15 @@ void read_storage(const Field& table, Config& config) {
 }
 
 void read_history(const Field& table, History& history) {
-  table.allow_only({"window", "interval", "size", "view_size", "view_memory"});
+  table.allow_only({"window", "interval", "size", "view_size", "view_memory", "longest_lock"});
   if (const Field field = table["window"]) history.window = field.duration("0 s", "8760 h");
   if (const Field field = table["interval"]) history.interval = field.duration("250 ms", "24 h");
   if (const Field field = table["size"]) history.size = field.size("1 MiB", "1 PiB");
   if (const Field field = table["view_size"]) history.view_size = field.size("1 MiB", "1 PiB");
   if (const Field field = table["view_memory"]) history.view_memory = field.size("1 MiB", "1 TiB");
+  if (const Field field = table["longest_lock"]) {
+    history.longest_lock = field.duration("0 s", "3650 d");
+  }
 }
 
 void read_failover(const Field& table, Failover& failover) {

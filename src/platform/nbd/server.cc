@@ -126,6 +126,7 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
 
   bool is_under_tls() const override { return tunnel_ != nullptr; }
   std::optional<std::string> program() override { return program_; }
+  void set_pace(std::shared_ptr<Pace> pace) { pace_ = std::move(pace); }
   const Session& session() const { return *session_; }
 
   void send_and_close() {
@@ -181,7 +182,8 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
   Status receive() {
     if (readable_ != Ready::kYes) return {};
     std::span<char> space = session_->space();
-    space = space.first(std::min(space.size(), 2 * kTurnBytes));
+    space = space.first(std::min(
+        space.size(), pace_ ? std::min(pace_->most_at_once(), kTurnBytes) : 2 * kTurnBytes));
     const ssize_t count = ::recv(socket_.native_handle(), space.data(), space.size(), MSG_DONTWAIT);
     if (count == 0 || (count < 0 && errno != EAGAIN)) {
       close({});
@@ -189,9 +191,17 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     }
     // A short read has emptied the socket; another would only say EAGAIN.
     if (count < std::ssize(space)) readable_ = Ready::kNo;
+    if (pace_ && count > 0) keep_pace(count);
     silent_sweeps_ = 0;
     turn_bytes_ += std::max<ssize_t>(count, 0);
     return session_->received(std::max<ssize_t>(count, 0));
+  }
+
+  void keep_pace(std::size_t bytes) {
+    const Nanos wait = pace_->pay(bytes, std::chrono::steady_clock::now().time_since_epoch());
+    if (wait <= 0ns) return;
+    readable_ = Ready::kWatched;
+    pause_->set(wait);
   }
 
   // True if anything has left.
@@ -248,6 +258,11 @@ class Connection final : public Link, public std::enable_shared_from_this<Connec
     wake();
   });
   std::unique_ptr<env::Timer> alarm_ = loop_.timer([this] { wake(); });
+  std::shared_ptr<Pace> pace_;
+  std::unique_ptr<env::Timer> pause_ = loop_.timer([this] {
+    readable_ = Ready::kYes;
+    wake();
+  });
   bool is_tcp_;
   std::optional<std::string> program_;
   std::shared_ptr<Tunnel> tunnel_;
@@ -348,6 +363,17 @@ class SocketServer final : public Server {
     for (const auto& connection : snapshot()) connection->send_and_close();
   }
 
+  void set_paces(const Paces& paces) override {
+    if (paces.empty() && !std::exchange(has_paces_, false)) return;
+    has_paces_ = !paces.empty();
+    for (const auto& connection : connections_) {
+      const Session& session = connection->session();
+      if (session.in_handshake()) continue;
+      const auto pace = paces.find(commons_->volume_behind(session.export_name()));
+      connection->set_pace(pace == paces.end() ? nullptr : pace->second);
+    }
+  }
+
   std::map<std::string, Usage> usage() const override {
     std::map<std::string, Usage> all;
     for (const auto& [name, traffic] : commons_->traffic) all[name] = traffic.usage;
@@ -436,6 +462,7 @@ class SocketServer final : public Server {
   std::string unix_path_;
   std::uint16_t tcp_port_ = 0;
   int warnings_ = 0;
+  bool has_paces_ = false;
 };
 
 }  // namespace

@@ -13,6 +13,7 @@
 
 #include "env/poller.h"
 #include "nbd/backend.h"
+#include "nbd/pace.h"
 #include "nbd/usage.h"
 
 namespace spdlog {
@@ -47,6 +48,8 @@ class Tunnel : public Catalog {
   virtual int outer_socket() const = 0;
 };
 
+using Paces = std::map<std::string, std::shared_ptr<Pace>>;  // By volume.
+
 class Server {
  public:
   // Replaces a socket that nobody listens on, and nothing else.
@@ -62,6 +65,10 @@ class Server {
   // that are ready get one attempt to leave. Both may be called from inside an Export's method.
   virtual void disconnect(const std::string& export_name) = 0;
   virtual void disconnect_all() = 0;
+
+  // Reads no faster from those volumes' clients. Their requests wait in the socket, and none fails.
+  // It holds for the connections that are open, so call it again and again.
+  virtual void set_paces(const Paces& paces) = 0;
 
   virtual std::map<std::string, Usage> usage() const = 0;  // Since it began, by volume.
   virtual std::size_t connection_count() const = 0;

@@ -86,6 +86,9 @@ void HistoryService::roll_back(const wire::CutName& cut, Callback<Status> done) 
   if (cut.number() == 0) return done({});
   when_at_rest([this, cut, done = std::move(done)]() mutable {
     if (const Status whole = check_whole(cut); !whole) return done(whole);
+    if (const Status free = shelf_->check_no_lock_after(window_->find(cut)->point); !free) {
+      return done(free);
+    }
     env_.log.info("{}: returning the volumes to cut {}", shard_, cut.number());
     const Window::Step step = *window_->find(cut);
     end_undone([&](const proto::Point& point, VolumeId) {

@@ -29,6 +29,12 @@ store::OnBad on_bad_of(const proto::Request& request) {
   return request.marks_lost_blocks() ? store::OnBad::kMark : store::OnBad::kFail;
 }
 
+Status check_lock(const proto::NamedSnapshot& about, const config::History& settings) {
+  if (about.is_expendable() || about.keeps_only_changes()) return fail("such a one takes no lock");
+  if (about.lock_ms() > 0 && about.lock_ms() <= settings.longest_lock / 1ms) return {};
+  return fail("history.longest_lock is {}", config::format_duration(settings.longest_lock));
+}
+
 }  // namespace
 
 void HistoryService::on_request(wire::CallerId id, const proto::Request& request, Bytes body) {
@@ -125,6 +131,9 @@ Status HistoryService::obey(wire::CallerId id, const proto::Request& asked, Byte
     if (sole_pledger_ == id) window_->end_pledge();
     window_->reserve(kReserveTime);  // The next run will ask for the same point.
   } else if (request.has_reserve()) {
+    if (const Window::Step* step = window_->find(request.reserve())) {
+      TRY(shelf_->check_no_lock_after(step->point));
+    }
     // Whichever comes first.
     const auto done = join(1, [this, id, cut = request.reserve()](const Status& kept) {
       reply_reserved(id, cut, kept);
@@ -264,6 +273,13 @@ Status HistoryService::keep_snapshot(wire::CallerId id, const proto::Request& re
   const undo::Held hold = caller.snapshot->hold();
   if (hold->terms().kind == undo::Hold::Kind::kView) return fail("its view was not made to last");
   if (measure_unreserved_room() == 0) return fail("its disk has no room for a snapshot");
+  if (about.lock_ms() != 0) {
+    TRY(check_lock(about, config_.history));
+    if (window_->is_pledged() ||
+        (inbox_ != nullptr && wire::has_two_images(inbox_->commitment().record))) {
+      return fail("a promotion may yet go back past that cut, so it cannot be locked now");
+    }
+  }
   const proto::Point listed = std::exchange(*about.mutable_point(), caller.snapshot->point());
   if (listed.unix_ms() != 0) about.mutable_point()->set_unix_ms(listed.unix_ms());
   *about.mutable_point()->mutable_removed() = listed.removed();

@@ -81,6 +81,24 @@ bool Shelf::is_pledged(const Entry& entry) const {
   });
 }
 
+// As with --keep, the time must have passed by both clocks.
+bool Shelf::is_locked(const Entry& entry) const {
+  const Nanos time = entry.about.lock_ms() * 1ms;
+  return entry.hold && time > 0ns && !entry.about.is_unconfirmed() &&
+         (age_of(entry) < time || env_.clock.wall() - entry.about.created_unix_ms() * 1ms < time);
+}
+
+Status Shelf::check_no_lock_after(const proto::Point& point) const {
+  for (const Entry& entry : entries_) {
+    if (!is_locked(entry) || undo::order_of(entry.about.point()) <= undo::order_of(point)) continue;
+    return fail(
+        "going back would end snapshot {}, which is locked: promote a later cut, and then "
+        "use `tidemark rollback`",
+        entry.about.name());
+  }
+  return {};
+}
+
 Status Shelf::Entry::check_readable() const {
   const Status health = hold ? hold->health() : fail("{}", about.ended_because());
   if (!health) {
@@ -285,6 +303,10 @@ Status Shelf::check_made_by(const std::string& key, const std::vector<std::uint6
 }
 
 void Shelf::remove(const proto::DeleteSnapshots& order, Callback<Status> done) {
+  for (const Entry& entry : entries_) {
+    if (!is_locked(entry) || std::ranges::count(order.ids(), entry.about.id()) == 0) continue;
+    return done(fail("snapshot {} is locked", entry.about.name()));
+  }
   for (Entry& entry : entries_) {
     if (std::ranges::count(order.ids(), entry.about.id()) == 0) continue;
     if (is_pledged(entry)) return done(fail("a rollback is using snapshot {}", entry.about.name()));
@@ -301,15 +323,17 @@ void Shelf::expire() {
   for (Entry& entry : entries_) {
     if (!entry.hold) continue;
     const Nanos time = entry.about.keep_ms() * 1ms;
+    const Nanos counted = std::max<Nanos>(time, entry.about.lock_ms() * 1ms);
     if (const Status health = entry.hold->health(); !health) {
       end(entry, "old content could not be saved: " + health.error().message);
     } else if (time != 0ns &&
                entry.overdue.check(env_.clock, entry.about.created_unix_ms(), time) &&
-               age_of(entry) >= time && !is_pledged(entry) && copy_.may_expire(entry.about)) {
+               age_of(entry) >= time && !is_pledged(entry) && !is_locked(entry) &&
+               copy_.may_expire(entry.about)) {
       entry.about.set_has_expired(true);
       end(entry, "its --keep has passed");
-    } else if (const Nanos stored = entry.about.age_ms() * 1ms; stored < time) {
-      is_unstored_ |= age_of(entry) - stored >= most_unstored_age(time);
+    } else if (const Nanos stored = entry.about.age_ms() * 1ms; stored < counted) {
+      is_unstored_ |= age_of(entry) - stored >= most_unstored_age(counted);
     }
   }
   if (is_unstored_) store();
@@ -335,8 +359,8 @@ void Shelf::end_those(undo::IsUndone is_undone) {
 // One that keeps only a list frees little, so it is the last of the expendable ones.
 const Shelf::Entry* Shelf::find_oldest(Among among) const {
   const Entry* oldest = nullptr;
-  auto rank = [](const Entry& one) {
-    return std::tuple(!is_expendable(one.about), one.about.keeps_only_changes(),
+  auto rank = [this](const Entry& one) {
+    return std::tuple(is_locked(one), !is_expendable(one.about), one.about.keeps_only_changes(),
                       undo::order_of(one.about.point()));
   };
   for (const Entry& entry : entries_) {
@@ -359,7 +383,8 @@ bool Shelf::outranks_replication() const {
 std::vector<std::string> Shelf::to_delete_for(std::uint64_t bytes) const {
   std::multimap<std::pair<std::uint64_t, std::uint64_t>, const Entry*> by_age;
   for (const Entry& entry : entries_) {
-    if (!entry.hold || entry.about.keeps_only_changes() || is_pledged(entry)) continue;
+    if (!entry.hold || entry.about.keeps_only_changes() || is_pledged(entry) || is_locked(entry))
+      continue;
     by_age.emplace(undo::order_of(entry.about.point()), &entry);
   }
   std::vector<std::string> names;
@@ -437,6 +462,7 @@ void Shelf::describe(proto::State& state) const {
     if (entry.hold) {
       about.set_is_being_made(!entry.maker.expired());
       about.set_is_pledged(is_pledged(entry));
+      about.set_is_locked(is_locked(entry));
       const std::uint64_t layer = entry.hold->layer();
       const undo::Spans& overlays = entry.hold->overlays();
       // All that it rests on counts, down to what is a later snapshot's own.
@@ -465,7 +491,8 @@ void Shelf::describe(admin::proto::ShardStatus& status) const {
   for (const Entry& entry : entries_) {
     admin::proto::History& history = *status.mutable_history();
     if (entry.hold && !entry.about.keeps_only_changes() && entry.maker.expired()) {
-      *history.add_snapshots() = outline_of(present_part_of(entry));
+      (*history.add_snapshots() = outline_of(present_part_of(entry)))
+          .set_is_locked(is_locked(entry));
     } else {
       history.add_known_snapshots(entry.about.id());
     }

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "history/snapshot_list.h"
+#include "status/locks.h"
 #include "undo/protocol.h"
 
 namespace tidemark::history {
@@ -36,6 +37,7 @@ void ShelfLeveller::look() {
     line_.reset();
     return take_in({});
   }
+  if (line_ && line_->node() != partner) safe_on_partner_.clear();
   if (!line_ || line_->node() != partner) line_.emplace(env_, copy_.shard, partner);
   proto::Request request;
   request.set_lists_snapshots(true);
@@ -139,9 +141,14 @@ bool ShelfLeveller::is_safe_on_partner(const std::string& name, Nanos since) {
 }
 
 void ShelfLeveller::mark_unshared(admin::proto::ShardStatus& status) const {
-  if (failures_ < kFailuresOfAbsence || !status.has_history()) return;
+  if (!status.has_history()) return;
   for (auto& snapshot : *status.mutable_history()->mutable_snapshots()) {
-    snapshot.set_obstacle(copy_.partner());
+    if (failures_ >= kFailuresOfAbsence) {
+      snapshot.set_obstacle(copy_.partner());
+    } else if (snapshot.is_locked() && !(line_ && line_->node() == copy_.partner() &&
+                                         safe_on_partner_.contains(snapshot.name()))) {
+      snapshot.set_obstacle(status::kNotShared);
+    }
   }
 }
 

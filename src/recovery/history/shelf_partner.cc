@@ -39,7 +39,7 @@ void Shelf::learn_from(const std::vector<proto::NamedSnapshot>& theirs) {
       entry.about.clear_is_unconfirmed();
       is_unstored_ = true;
     }
-    if (was_deleted && !is_pledged(entry)) {
+    if (was_deleted && !is_pledged(entry) && !is_locked(entry)) {
       delete_entry(entry, !other->is_deleted(), other->ended_because());
       past_.tend();
       is_unstored_ = true;
@@ -88,6 +88,7 @@ void Shelf::regain(proto::NamedSnapshot about, const undo::Held& hold) {
   Entry& entry = known != entries_.end() ? *known : entries_.emplace_back();
   about.clear_bytes();
   about.clear_is_pledged();
+  about.clear_is_locked();
   about.set_repairs(std::max(about.repairs(), entry.about.repairs()));
   entry.born_at = birth_of(about);
   entry.about = std::move(about);

@@ -47,6 +47,7 @@ void add_holders(const std::string& shard, const Sightings& seen, SnapshotStatus
     status.repairs[{shard, line->node()}] = about.repairs();
     if (about.keeps_only_changes()) status.about.set_keeps_only_changes(true);
     if (about.is_being_made()) status.about.set_is_being_made(true);
+    if (about.is_locked()) status.about.set_is_locked(true);
     if (about.is_pledged()) status.about.set_is_pledged(true);
     if (about.volumes_size() < most) continue;
     status.nodes_of[shard].push_back(line->node());
@@ -181,8 +182,9 @@ SnapshotList list_snapshots(const Lines& lines, const Answers& answers) {
     const auto end = std::ranges::find_if(seen, [&](const Sighting& one) {
       return one.about.is_deleted() || (one.about.has_expired() && !is_left);
     });
-    // A deletion may have passed over silent copies that a rollback needs.
+    // A deletion may have passed over silent copies that a rollback needs, or that have it locked.
     if (end == seen.end() ||
+        std::ranges::any_of(seen, &proto::NamedSnapshot::is_locked, &Sighting::about) ||
         std::ranges::any_of(seen, &proto::NamedSnapshot::is_pledged, &Sighting::about)) {
       list.snapshots.push_back(status_of(seen, lines, answers));
       continue;

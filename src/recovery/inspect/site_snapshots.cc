@@ -130,6 +130,7 @@ Status SiteSnapshots::begin(const history::SnapshotList& listed) {
   if (!order_.backup_key.empty()) {
     about_.set_id(history::as_backup_id(about_.id(), order_.backup_key));
   }
+  about_.set_lock_ms(order_.lock / 1ms);
   about_.set_keep_ms(order_.keep / 1ms);
   about_.set_is_expendable(order_.is_expendable);
   objections_.clear();
@@ -374,6 +375,10 @@ void SiteSnapshots::remove(const std::string& name, bool keeps_changes,
     std::vector<std::uint64_t> ids = keeps_changes ? decltype(ids){} : listed.leftovers;
     for (const history::SnapshotStatus& one : listed.snapshots) {
       if (one.about.name() != name) continue;
+      if (one.about.is_locked()) {
+        return done(fail("snapshot {} is locked until {}", name,
+                         format_moment((one.about.created_unix_ms() + one.about.lock_ms()) * 1ms)));
+      }
       if (one.about.is_pledged()) {
         return done(fail("a rollback is using snapshot {}, until it is finished or undone", name));
       }

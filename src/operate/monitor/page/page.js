@@ -100,6 +100,11 @@ function drawShard(shard) {
   return element('tr', {}, ...cells.map((text) => element('td', {}, text)));
 }
 
+function drawWriter(writer) {
+  const cells = [writer.database, rate(writer.rate), writer.limit ? rate(writer.limit) : 'none'];
+  return element('tr', {}, ...cells.map((text) => element('td', {}, text)));
+}
+
 function describeStanding(now) {
   const survival = `Machines: ${now.survival}.`;
   const mirrored = now.mirrored === null ? '' : `, mirrored shards ${now.mirrored}`;
@@ -123,7 +128,8 @@ function describeLag(now) {
 function draw(outlook, points, excuse) {
   const now = outlook ?? {
     health: 'UNKNOWN', headline: excuse, lag: null, backlog: null, wire: null, shipped: null,
-    cap: null, progress: '', left_behind: [], problems: [], exposures: [], sites: [], shards: []};
+    cap: null, progress: '', left_behind: [], problems: [], exposures: [], sites: [], shards: [],
+    writers: []};
   document.title = `${now.health} · Tidemark`;
   find('#answer').className = now.health;
   find('#headline').textContent = now.headline;
@@ -134,6 +140,8 @@ function draw(outlook, points, excuse) {
   drawChart('lag', now.lag, describeLag(now), series(1), duration, 0.1);
   drawChart('backlog', now.backlog, now.progress, series(2), size, 1e6);
   drawChart('link', now.wire, describeLink(now), series(3), rate, 1e6);
+  find('#writers').hidden = now.writers.length === 0;
+  find('#writers tbody').replaceChildren(...now.writers.map(drawWriter));
   find('#sites').replaceChildren(...now.sites.map(drawSite));
   find('#shards').hidden = now.shards.length === 0;
   find('#shards tbody').replaceChildren(...now.shards.map(drawShard));

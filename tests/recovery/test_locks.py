@@ -1,0 +1,62 @@
+"""Snapshots that no key can end."""
+
+import json
+import re
+
+from config.test_certificates import ask
+from harness import wait_until
+
+
+def test_no_order_ends_a_locked_snapshot_early(lab):
+    lab.up(hosts=1, databases=2, volume_size="8MiB", standby_nodes=3,
+           set=["history.window=1h", "history.interval=250ms", "history.longest_lock=40d"])
+    volume = lab.connect("east", "db000.data")
+    volume.pwrite(b"early" * 100, 0)
+    lab.wait_until_replicated()
+    earlier = wait_until(lambda: json.loads(lab.tidemark(
+        "drill", "status", site="west", json=True).stdout)["points"], "a point")[-1]["cut"]
+    volume.pwrite(b"later" * 100, 0)
+    lab.wait_until_replicated()
+    lab.wait_until_on_every_copy()
+
+    def refusal(*words: str, **options: object) -> str:
+        done = lab.tidemark(*words, check=False, **options)
+        assert done.returncode == 1, done.stdout
+        return done.stderr
+
+    assert "longest_lock" in refusal("snapshot", "create", "held", site="west", lock="41d")
+    lab.tidemark("snapshot", "create", "brief", site="west", lock="1s", database="db001")
+    lab.tidemark("snapshot", "create", "held", site="west", lock="30d", database="db000")
+    lab.kill("west")
+    lab.start("west")
+    lab.wait()
+    for keep_changes in False, True:
+        assert "is locked until" in refusal("snapshot", "delete", "held", site="west",
+                                            keep_changes=keep_changes)
+    wait_until(lambda: lab.tidemark("snapshot", "delete", "brief", site="west"), "a lock's end")
+    shard = next(iter(lab.status("east")["shards"]))
+    state = ask(lab, lab.dir / "tls" / "operator", b"\x08\x01\xb0\x01\x01", f"history/{shard}".encode())
+    number = re.search(b"\x0a\x04held\x11(.{8})", state, re.S)[1]
+    assert b"is locked" in ask(lab, lab.dir / "tls" / "operator",
+                               b"\x08\x01\x82\x01\x09\x09" + number, f"history/{shard}".encode())
+
+    wait_until(lambda: "which is locked" in refusal("promote", site="west", at=earlier, yes=True),
+               "a refusal for the lock")
+
+    text = lab.config.read_text()
+    homeless = re.sub(r"(west = ['\"])west-0", r"\1west-2", text)
+    homeless = re.sub(r"(?m)^target_copies.*\n", "", homeless).replace(
+        "[replication]", "[replication]\ntarget_copies = 1")
+    volume.shutdown()
+    lab.config.write_text(homeless)
+    assert "no copy of" in refusal("reload", site="east", yes=True)
+    lab.config.write_text(re.sub(r"\{[^{}]*db000\.data[^{}]*\},?", "", text))
+    assert "is locked" in refusal("reload", site="east", yes=True)
+    lab.stop("west")
+    assert "is locked" in refusal("reload", site="east", yes=True)
+
+    lab.config.write_text(text)
+    lab.start("west")
+    lab.wait()
+    lab.promote()
+    assert "locked until" in lab.tidemark("snapshot", "list", site="west").stdout

@@ -1,0 +1,44 @@
+"""One database floods the link."""
+
+import json
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import wait_until
+
+RATE = 500_000
+
+
+def test_top_names_the_flooding_database_and_a_limit_slows_only_that(lab):
+    lab.up(hosts=1, databases=2, volume_size="32MiB", bandwidth_cap="4MB/s")
+    loud, quiet = lab.connect("east", "db001.data"), lab.connect("east", "db000.log")
+    written, stop = [0], threading.Event()
+
+    def flood() -> None:
+        while not stop.is_set():
+            loud.pwrite(os.urandom(1 << 16), written[0] % (16 << 20))
+            written[0] += 1 << 16
+            time.sleep(0.005)
+
+    def top() -> list[dict]:
+        return json.loads(lab.tidemark("status", site="west", top=True, json=True).stdout)["top"]
+
+    with ThreadPoolExecutor() as pool:
+        flooding = pool.submit(flood)
+        try:
+            quiet.pwrite(b"mail" * 128, 0)
+            wait_until(lambda: lab.status("west")["lag_seconds"] > 2, "a backlog")
+            assert wait_until(top, "the top")[0]["database"] == "db001"
+            lab.tidemark("limit", "db001", "500kB/s", site="east")
+            wait_until(lambda: any(one["limit_bytes_per_second"] == RATE for one in top()), "it")
+            began, before = time.monotonic(), written[0]
+            quiet.pwrite(os.urandom(8 << 20), 0)
+            wait_until(lambda: lab.status("west")["lag_seconds"] < 1, "the lag to fall", 120)
+            assert 0 < written[0] - before < RATE * (time.monotonic() - began + 1)
+            lab.tidemark("limit", "db001", "none", site="west")
+            wait_until(lambda: not any(one["limit_bytes_per_second"] for one in top()), "its end")
+        finally:
+            stop.set()
+        flooding.result()
