@@ -42,6 +42,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The lease: an old owner answers nothing](decisions/lease.md)
 - [Linking, the allocator, and profile-guided builds](decisions/linking.md)
 - [Local copies](decisions/local-copies.md)
+- [A lock is kept by each copy and told to the source, and a write limit paces the socket](decisions/locks-and-limits.md)
 - [The manual](decisions/manual.md)
 - [Block devices and targets](decisions/map.md)
 - [Changing the members and the volumes](decisions/members.md)

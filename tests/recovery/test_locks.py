@@ -35,10 +35,10 @@ def test_no_order_ends_a_locked_snapshot_early(lab):
                                             keep_changes=keep_changes)
     wait_until(lambda: lab.tidemark("snapshot", "delete", "brief", site="west"), "a lock's end")
     shard = next(iter(lab.status("east")["shards"]))
-    state = ask(lab, lab.dir / "tls" / "operator", b"\x08\x01\xb0\x01\x01", f"history/{shard}".encode())
-    number = re.search(b"\x0a\x04held\x11(.{8})", state, re.S)[1]
-    assert b"is locked" in ask(lab, lab.dir / "tls" / "operator",
-                               b"\x08\x01\x82\x01\x09\x09" + number, f"history/{shard}".encode())
+    key, service = lab.dir / "tls" / "operator", f"history/{shard}".encode()
+    state = ask(lab, key, b"\x08\x01\xb0\x01\x01", service)  # A listing, and then a deletion.
+    number = re.findall(b"\x0a\x04held\x11(.{8})", state, re.S)[0]
+    assert b"is locked" in ask(lab, key, b"\x08\x01\x82\x01\x09\x09" + number, service)
 
     wait_until(lambda: "which is locked" in refusal("promote", site="west", at=earlier, yes=True),
                "a refusal for the lock")
@@ -50,7 +50,7 @@ def test_no_order_ends_a_locked_snapshot_early(lab):
     volume.shutdown()
     lab.config.write_text(homeless)
     assert "no copy of" in refusal("reload", site="east", yes=True)
-    lab.config.write_text(re.sub(r"\{[^{}]*db000\.data[^{}]*\},?", "", text))
+    lab.config.write_text(re.sub(r"\[\[[^]]*\]\]\s*name = .db000\.data.[^[]*", "", text))
     assert "is locked" in refusal("reload", site="east", yes=True)
     lab.stop("west")
     assert "is locked" in refusal("reload", site="east", yes=True)

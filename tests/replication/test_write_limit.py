@@ -22,6 +22,11 @@ def test_top_names_the_flooding_database_and_a_limit_slows_only_that(lab):
             written[0] += 1 << 16
             time.sleep(0.005)
 
+    def lag() -> float:
+        seconds = lab.status("west")["lag_seconds"]
+        assert seconds is not None
+        return seconds
+
     def top() -> list[dict]:
         return json.loads(lab.tidemark("status", site="west", top=True, json=True).stdout)["top"]
 
@@ -29,13 +34,13 @@ def test_top_names_the_flooding_database_and_a_limit_slows_only_that(lab):
         flooding = pool.submit(flood)
         try:
             quiet.pwrite(b"mail" * 128, 0)
-            wait_until(lambda: lab.status("west")["lag_seconds"] > 2, "a backlog")
+            wait_until(lambda: lag() > 2, "a backlog")
             assert wait_until(top, "the top")[0]["database"] == "db001"
             lab.tidemark("limit", "db001", "500kB/s", site="east")
             wait_until(lambda: any(one["limit_bytes_per_second"] == RATE for one in top()), "it")
             began, before = time.monotonic(), written[0]
             quiet.pwrite(os.urandom(8 << 20), 0)
-            wait_until(lambda: lab.status("west")["lag_seconds"] < 1, "the lag to fall", 120)
+            wait_until(lambda: lag() < 1, "the lag to fall", 120)
             assert 0 < written[0] - before < RATE * (time.monotonic() - began + 1)
             lab.tidemark("limit", "db001", "none", site="west")
             wait_until(lambda: not any(one["limit_bytes_per_second"] for one in top()), "its end")

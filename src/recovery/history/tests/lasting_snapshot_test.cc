@@ -41,6 +41,28 @@ class LastingSnapshot : public testing::Test {
   Rig rig;
 };
 
+TEST_F(LastingSnapshot, ALockOutlastsAWrongClockARestartAndTheLossOfEachCopy) {
+  ASSERT_OK(rig.create({.name = "held", .lock = 1h}));
+  step_walls(48h);
+  for (const char* node : kStandby) {
+    rig.machine(node).kill();
+    ASSERT_OK(rig.machine(node).disk().remove(simulator::folder_of("s0") + "/snapshots"));
+    rig.hosts().start_the_dead();
+    ASSERT_OK(rig.catch_up());
+    rig.run_for(10s);
+    EXPECT_THAT(rig.remove("held").error().message, HasSubstr("is locked"));
+  }
+  EXPECT_OK(rig.check_snapshot("held"));
+}
+
+TEST_F(LastingSnapshot, ALockEndsWhenItsTimeHasPassed) {
+  EXPECT_FALSE(rig.create({.name = "too-long", .lock = 91 * 24h}));
+  ASSERT_OK(rig.create({.name = "held", .lock = 5s}));
+  EXPECT_FALSE(rig.remove("held", true));
+  rig.run_for(6s);
+  EXPECT_OK(rig.remove("held"));
+}
+
 TEST_F(LastingSnapshot, IsNotReplacedAfterAShardsRemoval) {
   const SnapshotStatus made = rig.create({"before"}).value();
   rig.traffic().client("east", "s2").stay_away();
