@@ -32,4 +32,4 @@ Each ran six times at a load average of about 200.
 ## A superblock that was to overflow later
 
 `test_a_store_that_its_superblock_stopped_opens_whole` gave 0.2.0 as many volumes as fit, with 400 bytes to spare at the standby. In one crowded run a standby copy needed 5,400 more, and stopped before
-the first image, for which the test waited. What it had stored is not known. The test now leaves 9 kB, does not wait for that image, and demands that some writes were answered.
+the first image, for which the test waited. What it had stored is not known. The test no longer waits for that image, leaves the source 2.4 kB, and demands that some writes were answered. With 9 kB it took ten times as long.

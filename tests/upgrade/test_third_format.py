@@ -182,7 +182,7 @@ def test_a_rejoin_that_was_under_way_ends_and_fails_back(old: Deployment) -> Non
 
 @pytest.mark.parametrize("old", ["0.2.0"], indirect=True)
 def test_a_store_that_its_superblock_stopped_opens_whole(old: Deployment) -> None:
-    names = [f"{index:064}" for index in range(1370)]  # They fit, until most are written.
+    names = [f"{index:064}" for index in range(1410)]  # They fit, until some are written.
     old.init()
     shard = min(tomllib.loads((old.dir / "operator/cluster.toml").read_text())["shards"])
     for config in old.dir.rglob("cluster.toml"):
