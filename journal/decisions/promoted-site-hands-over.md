@@ -30,6 +30,8 @@ The record needs no new field. A node that hears of a move before it hears of th
 
 - **The other site may never hear of the heir.** The call that finds the rejoin has no layout, so the door took it for a stand-in's. With every shard moved, nobody would have noticed the rejoin.
 - **Cuts that have stopped filled every second copy.** Each kept the last 8 uncommitted cuts for ever, so it could stage nothing after them. It then took no tail, and could not inherit. The floor now passes them.
+- **A restored owner in a site of two waited for the third voter.** It had won a claim, but before it had any key, so etcd could not vouch for it. A system test found that, and 700 seeds had not: the simulated operator confirms.
+  A promoted shard now writes its key at once, and notes that as a claim.
 - **The link's cap held the second copies back,** though they use no link. It now begins when the other site calls. A `limit` still applies.
 - **Only the owner lists the volumes that a rejoin may carry back.** An heir takes those that the promotion withheld. Where that would be wrong, the owner bars the handover until they are attached.
 
@@ -47,5 +49,5 @@ The checker found every answered write at the promoted site, and at the other af
 ## Prices
 
 - An heir has no list of what changed since the promotion. Its rejoin compares the checksum trees, and what that sets aside includes places which only the promoted site wrote. `salvage` before the rejoin is exact as ever.
-- An owner claims its shard at each start, also before the rejoin. With both other voters away, and no claim won since the promotion, it needs `confirm --trust-etcd`.
+- An owner claims its shard at each start, also before the rejoin. After a break of etcd, with both other voters away, it needs `confirm --trust-etcd`.
 - In a site of two, the third voter is at the other site. A lost host's shards wait for `confirm`.

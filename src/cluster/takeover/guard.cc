@@ -49,6 +49,13 @@ bool names_an_heir(const mirror::ShardKey& key) {
          (key.heir_terms().bar().empty() || key.heir_terms().bar_ends_with_rejoin());
 }
 
+// A promoted shard that may answer writes its key at once, and notes that as if it had won a claim:
+// no handover can come from an earlier value. Its third voter may be gone with the other site.
+bool lacks_its_first_key(const mirror::ShardKey& key, const Guard::Options& options) {
+  return options.epoch > 1 && key.epoch() < options.epoch && !options.poll.voters.empty() &&
+         rule_holds("a-promotion-is-a-claim");
+}
+
 // How long `holds` has been true, which `since` remembers.
 Nanos lasted(std::optional<Nanos>& since, bool holds, Nanos now) {
   since = holds ? since.value_or(now) : std::optional<Nanos>();
@@ -86,6 +93,7 @@ void Guard::doubt_title() {
 void Guard::tend_claim() {
   const std::vector<std::string>& voters = options_.poll.voters;
   if (claim_ || voters.empty() || !adopted_ || is_displaced_ || sealing_since_) return;
+  if (has_title_ && lacks_its_first_key(key_.value(), options_)) return;
   const mirror::proto::HeirTerms& named = key_.value().heir_terms();
   if (!registered_.empty() && (named.heir() != voters[1] || named.third() != voters[2])) return;
   auto on_holds = [this] {
@@ -472,6 +480,7 @@ mirror::Links Guard::wanted_links() {
 }
 
 bool Guard::is_key_outdated() const {
+  if (has_title_ && lacks_its_first_key(key_.value(), options_)) return true;
   if (key_.value().won().SerializeAsString() != won_.SerializeAsString()) return true;
   return !registered_.empty() &&
          (key_.entry().revision == doubted_at_ || key_.value().heir_terms().SerializeAsString() !=
@@ -589,7 +598,7 @@ void Guard::write(mirror::ShardKey::State state, mirror::Links links, Lsn end) {
   next.set_serial(serial_ + 1);
   next.set_run(run_);
   next.set_state(state);
-  if (won_.claim() != 0) *next.mutable_won() = won_;
+  if (won_.claim() != 0 || won_.revision() != 0) *next.mutable_won() = won_;
   *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
   if (state != mirror::ShardKey::ALONE) {
     next.set_mandate(
@@ -644,6 +653,10 @@ void Guard::adopt() {
     won_ = shard_key.epoch() == options_.epoch ? shard_key.won() : mirror::proto::Win{};
   }
   if (!is_displaced_ && !had_lease && !sealing_since_) doubt_title();
+  if (has_title_ && !is_displaced_ && shard_key.run() == run_ && won_.claim() == 0 && adopted_ &&
+      lacks_its_first_key(adopted_->shard_key, options_)) {
+    won_.set_revision(std::to_underlying(key_.entry().revision));
+  }
   if ((is_displaced_ || !adopted_) && is_of_this_owner) inherit_trail(shard_key);
   serial_ = std::max(serial_, shard_key.serial());
   adopted_ = {key_.entry(), shard_key};

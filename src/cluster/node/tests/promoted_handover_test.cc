@@ -241,6 +241,24 @@ TEST(HandoverBeforeTheRejoin, InASiteOfTwoMovesAndAfterALossAwaitsTheOperator) {
   EXPECT_OK(rig.rejoin_and_fail_back());
 }
 
+// a-promotion-is-a-claim
+TEST(OwnerBeforeTheRejoin, RestartsThoughItHasNeverHeardAnotherVoter) {
+  Promoted rig(with([](auto& shape) {
+    shape.west_nodes = 2;
+    shape.shards = 1;
+    shape.start_unconfirmed = true;
+  }));
+  ASSERT_OK(rig.Cluster::start(simulator::kLight));
+  rig.run_for(2s);
+  simulator::cut_power(rig, "east");
+  rig.machine("west-1").kill();
+  ASSERT_OK(rig.promote("west"));
+  rig.run_for(1s);
+  rig.machine("west-0").kill();
+  rig.hosts().start("west-0");
+  EXPECT_OK(rig.read_back("west"));
+}
+
 // an-heir-inherits-the-stop
 TEST(HandoverAmidASwitchover, LeavesTheWritesStoppedUntilThatIsCancelled) {
   HandoverRig rig;
