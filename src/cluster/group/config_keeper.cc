@@ -6,6 +6,7 @@
 
 #include "base/rules.h"
 #include "group/moved_paths.h"
+#include "group/roster_book.h"
 
 namespace tidemark::group {
 namespace {
@@ -25,6 +26,10 @@ ConfigKeeper::ConfigKeeper(env::Env env, Seat seat, Follower& follower)
     : env_(env),
       seat_(std::move(seat)),
       follower_(follower),
+      rosters_(std::make_shared<RosterBook>(
+          env, seat_.self().data_dir,
+          RosterBook::Events{[this] { follower_.follow_rosters(); },
+                             [this] { return is_source(); }})),
       timer_(env.loop.timer([this] {
         if (!edition_.text().empty()) return seat_.config.replicate ? poll() : doubt_its_file();
         if (const Status started = start(); !started) note(started);
@@ -45,9 +50,15 @@ Status ConfigKeeper::start() {
     timer_->set(kReadInterval);
     return {};
   }
+  if (const Status loaded = stored || is_damaged ? rosters_->load() : Status{}; !loaded) {
+    if (loaded.error().code == 0) return loaded;
+    note(fail("waits for its stored rosters: {}", loaded.error().message));
+    timer_->set(kReadInterval);
+    return {};
+  }
   if (seat_.config.replicate && !callers_) listen();
   if (stored && rule_holds("restart-on-the-stored-config")) {
-    auto document = open_edition(*stored, seat_.read);
+    auto document = open(*stored);
     TRY(document);
     if (!document->config.nodes.contains(seat_.node)) {
       return fail("{} is another node's folder", seat_.self().data_dir);
@@ -102,9 +113,15 @@ void ConfigKeeper::listen() {
                        }});
 }
 
+Result<config::Document> ConfigKeeper::open(const Edition& edition) const {
+  auto document = open_edition(edition, seat_.read);
+  if (document) group::seat(document->config, rosters_->all());
+  return document;
+}
+
 void ConfigKeeper::begin(Edition edition) {
   search_.reset();
-  auto document = open_edition(edition, seat_.read);
+  auto document = open(edition);
   // On a full disk it runs as on a draft, and stores the config when it can.
   if (is_accepted(edition.version()) && !store_edition(env_.disk, seat_.self().data_dir, edition)) {
     edition.clear_version();
@@ -115,6 +132,8 @@ void ConfigKeeper::begin(Edition edition) {
 void ConfigKeeper::run_on(Edition edition, config::Document document) {
   const bool is_first = edition_.text().empty();
   edition_ = std::move(edition);
+  rosters_->set_edition(edition_.rosters());
+  reseat(document.config, edition_.rosters(), rosters_->all());  // They may have risen meanwhile.
   config_ = document.config;
   fingerprint_ = config::fingerprint(document);
   problem_.clear();
@@ -170,7 +189,7 @@ Result<config::Document> ConfigKeeper::heed(const Edition& edition, Origin origi
   hear_of(edition.version());
   TRY(check_epoch(edition, origin));
   TRY(parse_edition(edition.SerializeAsString()));
-  auto opened = open_edition(edition, seat_.read);
+  auto opened = open(edition);
   TRY(opened);
   follower_.give_way_to(opened->config);
   if (!opened->config.nodes.contains(seat_.node)) {
@@ -250,8 +269,10 @@ Status ConfigKeeper::check_removals(const Edition& next) const {
   if (!is_accepted(edition_.version()) || !rule_holds("drop-no-volume-unasked")) return {};
   std::set<std::string_view> known;
   for (const Edition::Birth& birth : next.births()) known.insert(birth.volume());
-  for (const auto& [name, shard] : config_.shards) {
-    if (!config_.has_copy_on(name, config_.nodes.at(seat_.node))) continue;
+  config::Config seated = config_;
+  group::seat(seated, rosters_->all());
+  for (const auto& [name, shard] : seated.shards) {
+    if (!seated.has_copy_on(name, seated.nodes.at(seat_.node))) continue;
     for (const config::Volume& volume : shard.volumes) {
       if (known.contains(volume.name)) continue;
       return fail("it lacks volume {}, which nobody has removed: run `tidemark reload` again",
@@ -277,6 +298,8 @@ void ConfigKeeper::on_request(wire::CallerId caller, const proto::Request& reque
     reply.set_objection("it has no config to start on: see its log");
   } else if (is_order && !callers_->peer(caller).is_operator) {
     reply.set_objection("only an operator's certificate may give orders");
+  } else if (!request.rosters().empty()) {
+    rosters_->learn(unpack_rosters(request.rosters()));
   } else if (request.has_rehearse()) {
     return rehearse(caller, request);
   } else if (request.has_take()) {
@@ -315,6 +338,9 @@ void ConfigKeeper::answer(wire::CallerId caller, const proto::Request& request,
   if (!request.has_known() || std::is_gt(compare(held.version(), request.known()))) {
     *reply.mutable_edition() = held;
   }
+  if (request.known_rosters() != rosters_->checksum()) {
+    reply.set_rosters(rosters_->news().SerializeAsString());
+  }
   callers_->send(caller, wire::pack(reply));
 }
 
@@ -328,8 +354,10 @@ bool ConfigKeeper::is_source() const {
 
 void ConfigKeeper::poll() {
   follower_.retire(edition_);
+  rosters_->store();
   proto::Request request;
   *request.mutable_known() = edition_.version();
+  request.set_known_rosters(rosters_->checksum());
   lines_.ask(choose_peers(), request, kPatience, [this](const Replies& replies) {
     timer_->set(is_accepted(edition_.version()) ? kPollInterval : kDraftPollInterval);
     on_replies(replies);
@@ -404,6 +432,7 @@ void ConfigKeeper::on_replies(const Replies& replies) {
   for (const auto& [node, reply] : replies) {
     if (reply.is_searching()) continue;
     ++running;
+    if (!reply.rosters().empty()) rosters_->learn(unpack_rosters(reply.rosters()));
     if (reply.fingerprint() != fingerprint_) unlike.push_back(node);
     if (!is_later(reply.edition(), edition_) || !config_.nodes.contains(node)) continue;
     Status origin = check_origin(node, reply.edition());

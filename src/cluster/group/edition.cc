@@ -9,6 +9,7 @@
 #include "base/rules.h"
 #include "config/load.h"
 #include "env/whole_file.h"
+#include "group/rosters.h"
 #include "wire/members.h"
 #include "wire/record.h"
 #include "wire/warrant.h"
@@ -17,6 +18,7 @@ namespace tidemark::group {
 namespace {
 
 constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kFormatWithRosters = 2;  // Releases up to 0.2.1 would put copies elsewhere.
 constexpr std::uint64_t kMaxEditionBytes = 2 * config::kMaxConfigBytes;
 
 std::uint64_t checksum_of(Edition edition) {
@@ -102,6 +104,7 @@ Status check_fits_etcd(const Edition& edition) {
 }
 
 Status add_warrant(env::Network& network, Edition& edition) {
+  if (!edition.rosters().empty()) edition.set_format(kFormatWithRosters);
   auto signature = network.sign(terms_of(edition));
   TRY(signature);
   edition.set_warrant(std::move(*signature));
@@ -121,6 +124,7 @@ Result<config::Document> open_edition(const Edition& edition, const config::Read
   for (auto& [name, shard] : document->config.shards) {
     for (config::Volume& volume : shard.volumes) volume.born = births[volume.name];
   }
+  seat(document->config, unpack_rosters(edition.rosters()));
   return document;
 }
 
@@ -130,7 +134,7 @@ Result<Edition> parse_edition(ByteView bytes) {
       edition.version().checksum() != checksum_of(edition)) {
     return std::unexpected(Error{"the stored config is damaged", EBADMSG});
   }
-  TRY(wire::check_format("the stored config", edition.format(), kFormat));
+  TRY(wire::check_stored_format("the stored config", edition.format(), kFormatWithRosters));
   return edition;
 }
 

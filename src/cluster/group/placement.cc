@@ -20,6 +20,20 @@ std::vector<std::string> neighbours_for(const config::Config& config, const conf
   return nodes;
 }
 
+// The loss of a rack must not take two voters. With two racks, the home's is the one to spare.
+std::string third_beside(const config::Config& config, const std::vector<std::string>& copies) {
+  std::vector<std::string> others = config.neighbours_of(copies.front(), SIZE_MAX);
+  std::erase(others, copies.back());
+  if (others.empty()) return "";
+  const auto apart = std::ranges::find_if(others, [&](const std::string& other) {
+    const std::string& rack = config.nodes.at(other).rack;
+    return rack.empty() || std::ranges::none_of(copies, [&](const std::string& copy) {
+             return config.nodes.at(copy).rack == rack;
+           });
+  });
+  return apart == others.end() ? others.front() : *apart;
+}
+
 }  // namespace
 
 const std::string& Placement::owner() const {
@@ -34,6 +48,9 @@ const std::string& Placement::owner() const {
 }
 
 std::vector<std::string> Placement::local_copies() const {
+  // A handover or a promotion may overtake the move of a copy.
+  const config::Seats& seats = config::seats_of(shard_, epoch_.source_site());
+  if (seats.extra == owner()) return {seats.stayer};
   std::vector<std::string> copies = config_.copies_of(shard_, epoch_.source_site());
   std::erase(copies, owner());
   return copies;
@@ -55,20 +72,16 @@ std::vector<std::string> Placement::neighbours() const {
 
 std::vector<std::string> Placement::peers() const { return peers_of(config_, shard_, owner()); }
 
-// The loss of a rack must not take two voters. With two racks, the home's is the one to spare.
+// One voter changes at a time, so the third stays until a move has ended. If it is the joiner, it
+// trades places with the leaver.
 std::string Placement::third_voter() const {
   const std::string& site = epoch_.source_site();
-  const std::vector<std::string> copies = config_.copies_of(shard_, site);
-  std::vector<std::string> others = config_.neighbours_of(copies.front(), SIZE_MAX);
-  std::erase(others, copies.back());
-  if (others.empty()) return shard_.home.at(config_.other_site(site));
-  const auto apart = std::ranges::find_if(others, [&](const std::string& other) {
-    const std::string& rack = config_.nodes.at(other).rack;
-    return rack.empty() || std::ranges::none_of(copies, [&](const std::string& copy) {
-             return config_.nodes.at(copy).rack == rack;
-           });
-  });
-  return apart == others.end() ? others.front() : *apart;
+  const config::Seats& seats = config::seats_of(shard_, site);
+  const auto copies = seats.former.empty() ? config_.copies_of(shard_, site) : seats.former;
+  std::string third = third_beside(config_, copies);
+  if (third.empty()) return shard_.home.at(config_.other_site(site));
+  if (seats.extra.empty() || (third != owner() && third != local_copies().front())) return third;
+  return copies.front() == seats.stayer ? copies.back() : copies.front();
 }
 
 std::vector<std::string> peers_of(const config::Config& config, const config::Shard& shard,

@@ -7,7 +7,9 @@
 #include "group/cut_off.h"
 #include "node/config_checks.h"
 #include "node/local_copies.h"
+#include "node/mover.h"
 #include "node/rack_changes.h"
+#include "node/strays.h"
 #include "notes/etcd_note.h"
 
 namespace tidemark::node {
@@ -62,6 +64,8 @@ void Host::run_on(config::Document document) {
   document_ = std::move(document);
   unfit_ = *prepared_;
   follow_document();
+  if (node_) tend_moves();
+  if (strays_) strays_->look_soon();
 }
 
 void Host::follow_document() {
@@ -78,6 +82,7 @@ void Host::follow_document() {
       status.mutable_fitness()->set_misses_the_other_site(keeper_.misses_the_other_site());
       status.mutable_fitness()->set_shows_mandates(true);
       events_.describe(status);
+      if (strays_) strays_->describe(status);
       describe_unfit(unfit_, keeper_.seat().self().site, status);
     };
     auto is_too_large = [this](const std::string& volume) {
@@ -101,13 +106,20 @@ group::Follower::Standing Host::standing() const {
   return {.record = node_->record(),
           .is_informed = membership != nullptr && membership->is_informed(),
           .leads = membership != nullptr && membership->leader() == name(),
-          .is_busy = node_->is_stopping() || node_->is_reloading()};
+          .is_busy = node_->is_stopping() || node_->is_reloading() || (strays_ && strays_->is_busy())};
 }
 
 Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   if (!node_ || node_->is_stopping()) return fail("it is stopping");
   auto change = config::find_change(document_, next);
   TRY(change);
+  if (group::is_accepted(keeper_.edition().version())) {
+    const group::Rosters& known = keeper_.rosters().all();
+    group::seat(next.config,
+                group::keep_copies(config_, known, node_->record().epoch(), next.config));
+    group::seat(next.config, known);
+    TRY(check_homes(config_, next.config));
+  }
   for (const auto& [other, unused] : config_.nodes) {
     if (next.config.nodes.contains(other)) continue;
     if (other == name() || node_->membership()->knows_to_be_running(other)) {
@@ -131,7 +143,7 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
     });
   };
   const std::string& site = config_.nodes.at(name()).site;
-  TRY(check_racks(config_, next.config, site, node_->record(), is_away));
+  TRY(check_peers(config_, next.config, site, node_->record(), is_away));
   TRY(check_second_copies(config_, next.config, site, node_->record(), is_down));
   auto check_room = check(next.config, true);
   TRY(check_room);
@@ -160,6 +172,7 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   }
   add_copies_given_up(config_, next.config, node_->record(), changes);
   add_local_copies_given_up(config_, next.config, node_->record().epoch(), changes);
+  add_shared_racks(config_, next.config, changes);
   add_local_copies(config_, next.config, node_->record().epoch(), changes);
   for (const auto& [shard, unused] : config_.shards) {
     const auto written = node_->drill_ended_by(next.config, shard);
@@ -220,6 +233,43 @@ void Host::take_again() {
   }
 }
 
-void Host::follow_rosters() {}
+void Host::follow_rosters() {
+  if (!node_ || node_->is_stopping()) return;
+  tend_moves();
+  if (!strays_ || strays_->is_busy()) return;
+  config::Config next = config_;
+  group::reseat(next, keeper_.edition().rosters(), keeper_.rosters().all());
+  auto seats = [](const auto& shard) -> const auto& { return shard.second.seats; };
+  if (std::ranges::equal(next.shards, config_.shards, {}, seats, seats)) return;
+  events_.before_change();
+  node_->drop_shards_not_in(next);
+  const config::Config before = config_;
+  for (auto& [name, shard] : config_.shards) {
+    document_.config.shards.at(name).seats = shard.seats = next.shards.at(name).seats;
+  }
+  node_->follow_rosters(before);
+  events_.after_change();
+  strays_->look_soon();
+}
+
+void Host::tend_moves() {
+  auto has_roster = [](const auto& shard) {
+    return std::ranges::any_of(shard.second.seats, [](auto& one) { return one.second.version; });
+  };
+  if (mover_ || (keeper_.rosters().all().all().empty() &&
+                 std::ranges::none_of(config_.shards, has_roster))) {
+    return;
+  }
+  const config::Node& self = config_.nodes.at(name());
+  auto record = [this]() -> const wire::SiteRecord& { return node_->record(); };
+  strays_ = std::make_shared<Strays>(env_, config_, self, record);
+  auto on_tick = [this, followed = std::uint64_t{0}]() mutable {
+    const std::uint64_t checksum = keeper_.rosters().checksum();
+    if (!strays_->is_busy() && std::exchange(followed, checksum) != checksum) follow_rosters();
+  };
+  mover_ = std::make_shared<Mover>(
+      env_, config_, self.site, keeper_.rosters(),
+      Mover::Events{record, [this] { return !node_->is_stopping() && standing().leads; }, on_tick});
+}
 
 }  // namespace tidemark::node

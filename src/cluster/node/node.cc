@@ -211,10 +211,15 @@ void Node::note_promotion(const wire::Epoch& epoch) {
 site::Members Node::members() const {
   const auto nodes = config_.nodes_of(self_.site);
   const auto shards = std::views::keys(config_.shards);
-  return {self_.site,
-          {nodes.begin(), nodes.end()},
-          {shards.begin(), shards.end()},
-          status::spanning_databases(config_, keeper_.edition())};
+  site::Members members{self_.site,
+                        {nodes.begin(), nodes.end()},
+                        {shards.begin(), shards.end()},
+                        status::spanning_databases(config_, keeper_.edition())};
+  for (const auto& [name, shard] : config_.shards) {
+    const config::Seats& seats = config::seats_of(shard, self_.site);
+    if (seats.version != 0) members.copies[name] = seats.members;
+  }
+  return members;
 }
 
 std::vector<RoomToKeep::Unsaved> Node::unsaved() const {
@@ -337,6 +342,19 @@ void Node::follow_config(const config::Config& before) {
   on_record();
 }
 
+void Node::follow_rosters(const config::Config& before) {
+  if (source_) source_->follow_config();
+  for (auto& [name, shard] : shards_) {
+    if (before.shards.at(name).seats != config_.shards.at(name).seats) shard->follow_rosters();
+  }
+  make_shards(false);
+  if (membership_) {
+    membership_->set_members(members());
+    membership_->offers_changed();
+  }
+  on_record();
+}
+
 bool Node::is_reloading() const {
   return std::ranges::any_of(std::views::values(shards_), &Shard::is_changing_volumes);
 }
@@ -415,6 +433,7 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known,
   }
   for (const auto& [name, shard] : shards_) {
     if (auto part = shard->status(known)) *status.add_shards() = std::move(*part);
+    if (auto part = shard->status_as_extra(known)) *status.add_extra_copies() = std::move(*part);
     if (auto part = shard->status_as_second_copy()) *status.add_second_copies() = std::move(*part);
     if (const std::string why = shard->why_second_copy_stopped();
         !why.empty() &&
@@ -426,6 +445,11 @@ admin::proto::NodeStatus Node::status(const wire::SiteRecord& known,
     for (const config::Volume& volume : config_.shards.at(part.name()).volumes) {
       if (withdrawn_.contains(volume.name)) part.add_missing_volumes(volume.name);
     }
+  }
+  status.set_follows_rosters(true);
+  for (const auto& [name, shard] : config_.shards) {
+    const std::uint64_t version = config::seats_of(shard, self_.site).version;
+    if (version != 0) (*status.mutable_roster_versions())[name] = version;
   }
   events_.describe(status);
   if (wire::has_two_images(record()) && room_ && room_->is_measured()) {

@@ -1,5 +1,7 @@
 #include "node/rack_changes.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "group/placement.h"
@@ -42,27 +44,44 @@ std::vector<MovedCopy> copies_moved_in(const std::string& site, const config::Co
 
 }  // namespace
 
-Status check_racks(const config::Config& running, const config::Config& next,
+Status check_homes(const config::Config& running, const config::Config& next) {
+  for (const auto& [name, shard] : next.shards) {
+    for (const auto& [site, home] : shard.home) {
+      const auto old = running.shards.find(name);
+      if (old == running.shards.end() || old->second.home.at(site) == home ||
+          next.has_copy_on(name, next.nodes.at(home))) {
+        continue;
+      }
+      return fail(
+          "{0} has no copy of shard {1}, and a reload moves none: keep its home on {2} for now, "
+          "and run `tidemark move {1} --site {3} --to {0}` first",
+          home, name, fmt::join(next.copies_of(shard, site), " or "), site);
+    }
+  }
+  return {};
+}
+
+void add_shared_racks(const config::Config& running, const config::Config& next,
+                      group::proto::Changes& changes) {
+  for (const auto& [site, unused] : next.sites) {
+    if (!changes_a_rack(running, next, site)) continue;
+    for (const auto& [name, shard] : next.shards) {
+      const std::vector<std::string>& members = config::seats_of(shard, site).members;
+      if (members.size() < 2) continue;
+      const std::string& rack = next.nodes.at(members.front()).rack;
+      if (rack.empty() || rack != next.nodes.at(members.back()).rack) continue;
+      changes.add_changes(
+          fmt::format("leave both copies of {} in rack {} of {}, until `tidemark move` parts them",
+                      name, rack, site));
+    }
+  }
+}
+
+Status check_peers(const config::Config& running, const config::Config& next,
                    const std::string& own_site, const wire::SiteRecord& record,
                    const std::function<bool(const std::string& node)>& is_away) {
   const wire::Epoch& epoch = record.epoch();
   const std::string& source = epoch.source_site();
-  const bool is_rejoined = !record.deposed() && !wire::feeds_second_copies(record, own_site);
-  for (const auto& [site, unused] : running.sites) {
-    if (!has_racks(running, site) && !has_racks(next, site)) continue;
-    for (const auto& [shard, node] : copies_moved_in(site, running, next)) {
-      // The owner would say so too, but it may be away.
-      if (node == group::Placement(running, epoch, *shard).owner()) {
-        return fail("these racks would take shard {} from {}, which serves it: switch over first",
-                    shard->name, node);
-      }
-      if (is_rejoined || !changes_a_rack(running, next, site)) continue;
-      return fail(
-          "these racks would give up the copy of {} on {}, which may be needed until {} has "
-          "rejoined: change them after that",
-          shard->name, node, running.other_site(source));
-    }
-  }
   if (own_site != source) return {};
   for (const auto& [name, shard] : running.shards) {
     const group::Placement now(running, epoch, shard);

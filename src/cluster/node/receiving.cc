@@ -71,11 +71,24 @@ Status Receiving::follow() {
     return {};
   }
   replica_->inbox().on_record(copy_.record);
+  follow_rosters();
   follow_rejoin();
   judge_folder();
   enquiry_timer_->set(kEnquiryInterval);
   copy_.events.on_phase();
   return {};
+}
+
+void Receiving::follow_rosters() {
+  if (copy_.site() != wire::Role::kStandby || !is_current() || copy_.other_copy().empty()) return;
+  const config::Seats& seats = config::seats_of(copy_.shard, copy_.node.site);
+  const bool is_extra = copy_.is_extra();
+  replica_->set_copies(copy_.other_copy(), seats.former.empty() && !is_extra ? seats.extra : "",
+                       is_extra);
+  if (is_extra && !replica_->follows_partner()) copy_.hang_up();
+  if (is_extra && seats.former.empty()) return room_timer_->set(kRoomIntervalWhileFilling);
+  room_timer_->cancel();
+  replica_->set_cramped(false);
 }
 
 // A promotion stores the new epoch with the old one's cut, before it has finished.
@@ -386,6 +399,9 @@ Status Receiving::refuse_files(const std::string& why) {
 }
 
 Status Receiving::take_layout(const ship::proto::Layout& theirs) {
+  if (copy_.site() == wire::Role::kStandby && lacks_room_to_fill()) {
+    return fail("the disk of {} has no room for more of it", copy_.node.name);
+  }
   std::vector<std::string> too_large;
   for (const Volume& volume : theirs.volumes()) {
     const config::Volume* configured = configured_as(copy_.shard, volume.name());
@@ -448,7 +464,7 @@ mirror::proto::Readiness Receiving::readiness() const {
 }
 
 void Receiving::measure_room() {
-  if (!copy_.is_local_copy()) return room_timer_->set(kRoomInterval);
+  if (!copy_.is_local_copy() && !copy_.is_extra()) return room_timer_->set(kRoomInterval);
   const auto free = std::make_shared<std::uint64_t>();
   auto measure = [&disk = copy_.env.disk, folder = copy_.disk.folder(), free] {
     *free = disk.free_bytes(folder).value_or(UINT64_MAX);
@@ -460,7 +476,7 @@ void Receiving::measure_room() {
 // An owner that cannot apply its journal soon answers no write. That goes for this copy if it
 // inherits, and for the node's own shards, so a copy that is being filled stops short of it.
 void Receiving::on_room(std::uint64_t free_bytes) {
-  if (!replica_) return;
+  if (!replica_ || (copy_.site() == wire::Role::kStandby && !copy_.is_extra())) return;
   const bool is_filling = replica_->inbox().newest().round() != 0;
   const std::uint64_t to_come = is_filling ? store().capacity() : 0;
   replica_->set_cramped(free_bytes < store().capacity() + to_come);

@@ -27,7 +27,12 @@ bool Copy::is_owner() const {
 }
 
 bool Copy::is_local_copy() const {
-  return group::Placement(config, record.epoch(), shard).lasting_copy() == node.name;
+  const std::string lasting = group::Placement(config, record.epoch(), shard).lasting_copy();
+  return lasting == node.name || (!lasting.empty() && site() == wire::Role::kSource && is_extra());
+}
+
+bool Copy::is_extra() const {
+  return config::seats_of(shard, node.site).extra == node.name && !is_owner();
 }
 
 std::string Copy::other_copy() const { return config.partner_of(shard, node); }

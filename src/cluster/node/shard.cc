@@ -43,7 +43,7 @@ Shard::Shard(env::Env world, const config::Config& group, const config::Node& se
                events.on_news(news);
              }}) {
   // A second copy takes no disk space until it has a role.
-  if (shard.home.at(node.site) != node.name && !disk.exists()) return;
+  if (config::home_of(shard, node.site) != node.name && !disk.exists()) return;
   may_block ? on_opened(disk.open_now()) : reopen();
 }
 
@@ -109,7 +109,7 @@ std::optional<Stop> Shard::why_stopped() const {
 }
 
 std::string Shard::why_second_copy_stopped() const {
-  if (site() != wire::Role::kSource || is_owner() || is_stopping_ || !why_stopped()) return "";
+  if (site() != wire::Role::kSource || is_owner() || is_extra() || is_stopping_ || !why_stopped()) return "";
   return fmt::format("its second copy of {} is stopped: {}", shard.name, why_stopped()->message);
 }
 
@@ -309,7 +309,7 @@ void Shard::on_store_progress() {
 void Shard::follow_config(const config::Config& before) {
   if (drill_ended_by(before)) disk.history().end_drill({"a reload changed its volumes or copies"});
   disk.follow_config(node);
-  if (as<Serving>() != nullptr) as<Serving>()->follow_config();
+  follow_rosters();
   const bool volumes_differ = !config::has_same_volumes(before.shards.at(shard.name), shard) ||
                               (as<Serving>() != nullptr && lacks_configured_volumes(*this));
   if (is_serving() && !is_quiesced()) {
@@ -325,6 +325,11 @@ void Shard::follow_config(const config::Config& before) {
     if (as<Stopped>() != nullptr) end_role(why_not_serving());
     reopen();
   }
+}
+
+void Shard::follow_rosters() {
+  if (as<Serving>() != nullptr) as<Serving>()->follow_config();
+  if (as<Receiving>() != nullptr) as<Receiving>()->follow_rosters();
 }
 
 bool Shard::has_other_peers(const config::Config& other) const {
@@ -387,7 +392,7 @@ Error Shard::why_not_serving() const {
 bool Shard::is_exported_here() const {
   if (site() == wire::Role::kSource) return is_owner();
   return (as<Deposed>() != nullptr && as<Deposed>()->has_salvage()) ||
-         shard.home.at(node.site) == node.name;
+         config::home_of(shard, node.site) == node.name;
 }
 
 bool Shard::is_withheld(const std::string& name) const {
@@ -407,7 +412,7 @@ Result<std::shared_ptr<nbd::Export>> Shard::open_drill(const std::string& name) 
 }
 
 std::optional<site::proto::Offer> Shard::offer() const {
-  return as<Receiving>() != nullptr ? as<Receiving>()->offer() : std::nullopt;
+  return as<Receiving>() != nullptr && !is_extra() ? as<Receiving>()->offer() : std::nullopt;
 }
 
 std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
@@ -429,12 +434,34 @@ std::optional<ShardStatus> Shard::status(const wire::SiteRecord& known) const {
       status::add_problem(status, {status::Code::kRestoreUnfinished, held});
     }
   }
+  // A leaver may be the last to hold the committed cut.
+  const bool may_be_needed =
+      status.is_in_step() && !config::seats_of(shard, node.site).former.empty();
+  if (site() == wire::Role::kStandby && is_extra() && !may_be_needed) return std::nullopt;
+  describe_disk(status);
+  return status;
+}
+
+std::optional<ShardStatus> Shard::status_as_extra(const wire::SiteRecord& known) const {
+  if (!is_extra()) return std::nullopt;
+  ShardStatus status;
+  status.set_name(shard.name);
+  const Receiving* receiving = as<Receiving>();
+  if (const auto stopped = why_stopped()) {
+    status.set_phase(ShardStatus::STOPPED);
+    status::set_problem(status, {code_of(stopped->reason), stopped->message});
+  } else if (receiving != nullptr && receiving->is_settled()) {
+    receiving->describe(known, status);
+    if (receiving->replica().is_cramped()) {
+      status::set_problem(status, {status::Code::kDiskFull, "its disk is nearly full"});
+    }
+  }
   describe_disk(status);
   return status;
 }
 
 std::optional<ShardStatus> Shard::status_as_second_copy() const {
-  if (site() != wire::Role::kSource || is_owner()) return std::nullopt;
+  if (site() != wire::Role::kSource || is_owner() || is_extra()) return std::nullopt;
   if (!is_local_copy() && !wire::feeds_second_copies(record, node.site)) return std::nullopt;
   ShardStatus status;
   status.set_name(shard.name);

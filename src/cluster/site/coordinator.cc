@@ -192,6 +192,12 @@ wire::SiteRecord Coordinator::wanted_record() {
     if (wire::has_two_images(record_) && !report.keeps_cuts()) continue;
     for (const proto::Offer& offer : report.offers()) {
       if (!counts(offer.shard())) continue;
+      // A copy that has been replaced may not have heard so.
+      if (const auto copies = members_.copies.find(offer.shard());
+          copies != members_.copies.end() &&
+          std::ranges::count(copies->second, callers_.peer(caller).name) == 0) {
+        continue;
+      }
       // Of two copies that both think they lead, the one that the source feeds is further on.
       const proto::Offer*& best = offers[wire::shard_id(offer.shard())];
       if (best == nullptr || offer.next_cut() > best->next_cut()) best = &offer;

@@ -92,11 +92,15 @@ void Guard::tend_claim() {
     has_title_ = true;
     timer_->set(0ns);
   };
+  auto on_won = [this](mirror::proto::Win win) {
+    won_ = std::move(win);
+    won_among_ = options_.poll.voters;
+  };
   claim_ = std::make_unique<Claim>(
       env_, options_.poll, key_.entry().revision,
       Claim::Events{[this] { return !has_title_; },
                     [this] { return has_title_ && has_lease(false); }, events_.has_operators_word,
-                    on_holds, [this](mirror::proto::Win win) { won_ = std::move(win); },
+                    on_holds, on_won,
                     std::ref(events_.on_superseded)});
 }
 
@@ -118,6 +122,12 @@ bool Guard::may_be_handed_over() const {
          (is_displaced_ || binds(registered_) || std::ranges::any_of(in_doubt_, binds));
 }
 
+bool Guard::has_settled_voters() const {
+  return !won_among_.empty() && has_title_ && !is_displaced_ && !sealing_since_ &&
+         in_doubt_.empty() &&
+         (registered_.empty() || key_.value().heir_terms().heir() == won_among_[1]);
+}
+
 void Guard::begin_under(const env::Entry& seal) {
   CHECK(key_.take(seal));
   adopt();
@@ -134,7 +144,10 @@ void Guard::set_options(Options options) {
     trail_.reset();
     terms_since_ = store_.head();
   }
-  if (options.poll.voters != options_.poll.voters) claim_.reset();
+  if (options.poll.voters != options_.poll.voters) {
+    claim_.reset();
+    won_among_.clear();
+  }
   has_title_ |= options.poll.voters.empty();
   options_ = std::move(options);
   neighbours_.set_options(options_.neighbours);

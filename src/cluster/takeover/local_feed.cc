@@ -148,7 +148,7 @@ void LocalFeed::on_ack() {
     in_flight_.pop_front();
   }
   const Lsn committed{last_ack_->committed().source_position().lsn()};
-  outbox_.spare_from(aim_.sends_cuts && committed >= store_.tail() ? committed : needs_from_);
+  spare_from(aim_.sends_cuts && committed >= store_.tail() ? committed : needs_from_);
   if (aim_.sends_cuts) {
     sent_->set_next_cut(std::max(sent_->next_cut(), last_ack_->lowest_live_cut()));
     if (sent_->next_cut() > 0) outbox_.gate().raise_number(sent_->next_cut() - 1);

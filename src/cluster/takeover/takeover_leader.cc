@@ -16,6 +16,17 @@ constexpr Nanos kEagerFor = 200ms;
 constexpr Nanos kCalmLookInterval = 5s;
 constexpr Nanos kNameAfter = 1500ms;  // A shard that has been absent for less may only be starting.
 
+// While a copy moves, the seal says which of the two others is the heir.
+StandIn::Shard as_sealed(StandIn::Shard shard, const mirror::ShardKey& seal) {
+  if (shard.extra_copy.empty() || shard.local_copy.empty() ||
+      seal.heir_terms().heir() != shard.extra_copy) {
+    return shard;
+  }
+  shard.local_copy = shard.extra_copy;
+  if (std::ranges::count(shard.peers, shard.local_copy) == 0) shard.peers.push_back(shard.local_copy);
+  return shard;
+}
+
 }  // namespace
 
 TakeoverLeader::TakeoverLeader(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing,
@@ -195,7 +206,7 @@ void TakeoverLeader::act(const std::string& shard, Case& absent) {
     if (absent.config_suits != absent.key.entry.revision) return check_config(shard, absent);
     env_.log.info("{}: its last writes are safe; standing in for its node", shard);
     absent.stand_in =
-        std::make_unique<StandIn>(env_, cuts_, pacing_, configured, absent.key, [this, &absent] {
+        std::make_unique<StandIn>(env_, cuts_, pacing_, as_sealed(configured, shard_key), absent.key, [this, &absent] {
           look_soon();
           absent.stand_in.reset();
         });

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "admin/seen.h"
+#include "group/placement.h"
 #include "status/orders.h"
 #include "status/whereabouts.h"
 #include "wire/owners.h"
@@ -160,7 +161,27 @@ class Errand {
 }  // namespace
 
 Status carry_out(Desk& desk, MovePlan& plan, const MoveEvents& events) {
-  return Errand(desk, plan, events).run();
+  if (plan.copies.empty() && plan.later_copies.empty()) {
+    return plan.moves.empty() ? Status{} : Errand(desk, plan, events).run();
+  }
+  config::Config config = desk.config();
+  Desk seated(desk.env(), config, desk.waiter(), std::bind_front(&Desk::say, &desk));
+  if (plan.cancels) return cancel_copy_moves(seated, config, plan.site, plan.copies);
+  TRY(move_copies(seated, config, plan.site, plan.copies, events.on_step));
+  if (!plan.moves.empty()) {
+    // A host may have been lost, and its shards handed over, while the copies were made.
+    const wire::Epoch epoch = seated.ask(plan.site).highest.epoch();
+    for (Move& move : plan.moves) {
+      const group::Placement placement(config, epoch, config.shards.at(move.shard));
+      move.number = wire::owner_number(epoch, move.shard) + (placement.owner() == move.to ? 0 : 1);
+    }
+    const Status moved = Errand(seated, plan, events).run();
+    if (!moved && !plan.copies.empty()) {
+      return fail("the copies are in place, but then {}", moved.error().message);
+    }
+    TRY(moved);
+  }
+  return move_copies(seated, config, plan.site, plan.later_copies, events.on_step);
 }
 
 }  // namespace tidemark::admin

@@ -1,10 +1,11 @@
-// Hands shards to their local copies, by an operator's order; see journal/decisions/move.md.
+// Moves copies, and hands shards to their local copies, by an operator's order; see
+// journal/decisions/move.md.
 //
 // The nodes carry a handover through, or call it off, by themselves. So an interrupted run leaves
 // every shard served, on one node or the other.
 #pragma once
 
-#include "admin/desk.h"
+#include "admin/copy_move.h"
 
 namespace tidemark::admin {
 
@@ -12,6 +13,8 @@ struct MoveWish {
   std::vector<std::string> names;  // Of shards, nodes or databases.
   std::string to;
   bool is_homeward = false;
+  std::string from;  // The node whose copy is to go. At a source, only a local copy then moves.
+  bool cancels = false;
 };
 
 struct Move {
@@ -27,18 +30,26 @@ struct MovePlan {
   std::string site;
   std::uint64_t epoch = 0;
   std::vector<Move> moves;
+  std::vector<CopyMove> copies;  // These go before those,
+  std::vector<CopyMove> later_copies;  // and these after.
+  bool cancels = false;  // The first.
 };
 
 struct MoveEvents {
-  std::function<void(const std::string&)> on_step;  // For people.
+  OnStep on_step;
   // Stops the engines of these databases on these nodes, until the move has ended.
   std::function<Status(const std::set<std::string>& databases, const std::set<std::string>& nodes)>
       stop_engines;
 };
 
+std::set<std::string> databases_of(const config::Shard& shard);
+Status check_site_can_move(const config::Config& config, const status::SiteStatus& status);
+
 Result<MovePlan> plan_move(Desk& desk, const std::string& site, const MoveWish& wish);
+// Leaves those nodes no shard and no copy.
+Result<MovePlan> plan_drain(Desk& desk, const std::string& site, const std::set<std::string>& nodes);
 // Returns once every move is done, or else says which are not. Until a move can be quick, the
-// shards serve on.
+// shards serve on. The desk's etcd must be the site's.
 Status carry_out(Desk& desk, MovePlan& plan, const MoveEvents& events);
 
 }  // namespace tidemark::admin

@@ -42,7 +42,7 @@ bool is_a_home_about_to_hold(const config::Config& config, const status::SiteSta
   return std::ranges::any_of(answers.nodes, [&](const auto& node) {
     return std::ranges::any_of(node.second.shards(), [&](const proto::ShardStatus& copy) {
       const auto shard = config.shards.find(copy.name());
-      return shard != config.shards.end() && shard->second.home.at(status.site) == node.first &&
+      return shard != config.shards.end() && config::home_of(shard->second, status.site) == node.first &&
              !copy.is_in_step() && copy.next_cut() <= status.committed_cut &&
              copy.next_cut() + kCutsInFlight > status.committed_cut;
     });
@@ -643,7 +643,7 @@ wire::Epoch Promotion::epoch_after(const status::Answers& picked, status::SiteSt
   }
   // The homes too, since a node that has missed a reload may know other ones.
   for (const auto& [name, shard] : config_.shards) {
-    (*epoch.mutable_owners())[name] = shard.home.at(options_.site);
+    (*epoch.mutable_owners())[name] = config::home_of(shard, options_.site);
   }
   for (const auto& [shard, node] : status.node_of_shard) (*epoch.mutable_owners())[shard] = node;
   for (const auto& [shard, owner] : record.epoch().moves()) {

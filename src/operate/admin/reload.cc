@@ -10,6 +10,7 @@
 #include "group/cut_off.h"
 #include "group/lines.h"
 #include "group/placement.h"
+#include "group/rosters.h"
 #include "group/stays.h"
 #include "site/patience.h"
 #include "status/best_copies.h"
@@ -53,9 +54,9 @@ class Reload {
  public:
   Reload(Desk& desk, const config::Document& file, ReadLaggingFiles read_lagging_files,
          FindLostPast find_lost_past, ReloadOptions options)
-      : desk_(desk),
+      : config_(desk.config()),
+        desk_(desk.env(), config_, desk.waiter(), std::bind_front(&Desk::say, &desk)),
         file_(file),
-        config_(desk.config()),
         read_lagging_files_(read_lagging_files),
         find_lost_past_(find_lost_past),
         options_(options),
@@ -65,6 +66,7 @@ class Reload {
     TRY(unchanged(find_source()));
     env::Etcd& etcd = etcd_of(source_);
     TRY(unchanged(read_present(etcd)));
+    TRY(unchanged(keep_copies()));
     TRY(unchanged(rehearse_patiently()));
     TRY(unchanged(check_adopters()));
     TRY(unchanged(sign_the_epoch()));
@@ -206,6 +208,46 @@ class Reload {
     return {};
   }
 
+  // Before the group's first config, the order of nodes in the file says where copies lie.
+  Status keep_copies() {
+    group::Rosters known;
+    group::raise_by_replies(desk_.env().network, known, held_);
+    const std::optional<Edition> present = latest_genuine();
+    if (!present) return {};
+    auto as_a_file = [](const std::string& text) {
+      return config::parse_document(text, "the group's config");
+    };
+    auto running = group::open_edition(*present, options_.read ? options_.read : as_a_file);
+    TRY(running);
+    group::seat(running->config, known);
+    kept_ = group::keep_copies(running->config, known, before_.at(source_).highest.epoch(), config_);
+    group::reseat(config_, kept_.SerializeAsString(), known);
+    for (const auto& [site, answers] : before_) {
+      for (const auto& [node, answer] : answers.nodes) {
+        if (kept_.all().empty() || answer.follows_rosters()) continue;
+        return fail("{} runs an earlier release, which would move copies for this: upgrade it first",
+                    node);
+      }
+    }
+    return {};
+  }
+
+  std::optional<Edition> latest_genuine() const {
+    std::optional<Edition> best;
+    auto consider = [&](const Edition& edition) {
+      if (group::is_accepted(edition.version()) && (!best || group::is_later(edition, *best)) &&
+          is_genuine(edition)) {
+        best = edition;
+      }
+    };
+    if (accepted_.edition) consider(*accepted_.edition);
+    // A deposed site may have accepted one that the source never took.
+    for (const auto& [node, reply] : held_) {
+      if (site_of(node) == source_) consider(reply.edition());
+    }
+    return best;
+  }
+
   // Any node's key could have put it in etcd, and one node can claim anything.
   bool is_genuine(const Edition& edition) const {
     const auto holders = std::ranges::count_if(held_, [&](const auto& entry) {
@@ -291,7 +333,7 @@ class Reload {
     removals_.merge(find_lost_past_(desk_, given_up, nodes_));
   }
 
-  // Adding or removing a standby node moves second copies, which then start empty.
+  // The copies of a node that is removed get successors, which start empty.
   Status check_copies() {
     std::map<std::string, bool> keeps_good_copy;
     const status::Answers answers = desk_.ask(standby_);
@@ -535,6 +577,7 @@ class Reload {
     Edition edition = group::make_edition(file_, epoch_, serial + 1, earlier, removed_);
     group::note_stays(latest().value_or(Edition{}), leaving_their_databases(), {cut_, newest_cut()},
                       edition);
+    edition.set_rosters(kept_.SerializeAsString());
     const auto adopters = adopters_in(before_.at(source_).highest.epoch());
     for (Edition::Birth& birth : *edition.mutable_births()) {
       if (birth.is_removed()) birth.clear_adopter();
@@ -699,9 +742,9 @@ class Reload {
     }
   }
 
-  Desk& desk_;
+  config::Config config_;  // The file's, with the seats that it is to have.
+  Desk desk_;
   const config::Document& file_;
-  const config::Config& config_;
   ReadLaggingFiles read_lagging_files_;
   FindLostPast find_lost_past_;
   ReloadOptions options_;
@@ -719,6 +762,7 @@ class Reload {
   std::set<std::string> changes_;
   std::set<std::string> removals_;
   group::Removals removed_;
+  group::Rosters kept_;
   Bytes signed_epoch_;
   group::DatabaseOf database_of_;  // Of those.
   std::uint64_t cut_ = 0;          // The last that is known to be committed.

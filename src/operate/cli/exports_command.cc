@@ -37,7 +37,7 @@ const std::string& node_for(const config::Config& config, const status::SiteStat
   if (site.role == wire::Role::kSource) return group::Placement(config, site.epoch, shard).owner();
   const auto found = site.node_of_shard.find(shard.name);
   const bool has_salvage = site.role == wire::Role::kDeposed && found != site.node_of_shard.end();
-  return has_salvage ? found->second : shard.home.at(site.site);
+  return has_salvage ? found->second : config::home_of(shard, site.site);
 }
 
 // A node that hangs is not awaited if its shards are stood in for or handed over: its clients are

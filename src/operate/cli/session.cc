@@ -9,6 +9,7 @@
 #include "config/change.h"
 #include "config/quantity.h"
 #include "etcd/aside.h"
+#include "group/rosters.h"
 #include "os/log_sink.h"
 #include "os/tls_context.h"
 #include "pki/subject.h"
@@ -138,11 +139,13 @@ Status Session::take_group_config(const config::Document& file, const std::strin
   file_ = file;
   path_ = path;
   std::optional<group::Edition> held;
+  group::Rosters rosters;
   std::uint64_t fingerprint = config::fingerprint(file);
   // A later config may name more nodes, and they may hold a later one still.
   for (std::vector<std::string> asked; asked != config_.nodes_of(site_);) {
     asked = config_.nodes_of(site_);
     const group::Replies replies = ask_for_configs(site_, stall_grace);
+    group::raise_by_replies(env().network, rosters, replies);
     const group::Edition* latest = group::latest_in(replies);
     if (latest == nullptr) latest = draft_of_all(replies);
     has_unlike_drafts_ = latest == nullptr && !replies.empty();
@@ -155,6 +158,8 @@ Status Session::take_group_config(const config::Document& file, const std::strin
     config::overwrite(config_, std::move(next->config));
     if (group::is_accepted(held->version())) group_text_ = held->text();
   }
+  group::seat(config_, rosters);
+  known_rosters_ = group::checksum_of(rosters);
   if (fingerprint != config::fingerprint(file)) {
     fmt::print(stderr, "tidemark: {} differs from the group's config, which is used instead\n",
                path);
@@ -165,10 +170,22 @@ Status Session::take_group_config(const config::Document& file, const std::strin
 group::proto::Request Session::request_for_later_config() const {
   group::proto::Request request;
   if (group::is_accepted(edition_.version())) *request.mutable_known() = edition_.version();
+  request.set_known_rosters(known_rosters_);
   return request;
 }
 
 bool Session::is_outdated_by(const group::Replies& replies) const {
+  for (const auto& [node, reply] : replies) {
+    const group::Rosters rosters = group::unpack_rosters(reply.rosters());
+    for (const group::Roster& roster : rosters.all()) {
+      const auto shard = config_.shards.find(roster.shard());
+      if (shard != config_.shards.end() &&
+          group::version_of(roster) > config::seats_of(shard->second, roster.site()).version &&
+          group::check_warrant(runtime_->network(), roster)) {
+        return true;
+      }
+    }
+  }
   if (const auto* latest = group::latest_in(replies)) return group::is_later(*latest, edition_);
   const group::Edition* draft = draft_of_all(replies);
   return !group::is_accepted(edition_.version()) && draft != nullptr && !draft->text().empty() &&

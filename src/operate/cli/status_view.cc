@@ -94,6 +94,29 @@ std::string list_whereabouts(const status::Outlook& outlook, bool shows_all) {
   return moved.empty() ? text : row("not at home", status::name_a_few(moved)) + text;
 }
 
+std::string list_moves(const status::Outlook& outlook) {
+  std::string text;
+  for (const status::MoveProgress& move : outlook.moves) text += row("moving", move.describe());
+  for (const auto& [node, answer] : outlook.seen.here.answers->nodes) {
+    for (const auto& [shard, why] : std::map<std::string, std::string>(answer.stray_copies().begin(), answer.stray_copies().end())) {
+      text += row("old copy", fmt::format("{} is still on {}, as {}", shard, node, why));
+    }
+  }
+  return text;
+}
+
+Json moves_of(const status::Outlook& outlook) {
+  Json moves = Json::array();
+  for (const status::MoveProgress& move : outlook.moves) {
+    moves.push_back({{"shard", move.shard},
+                     {"from", move.from},
+                     {"to", move.to},
+                     {"copied_bytes", move.copied_bytes},
+                     {"waits_for", or_null(move.waits_for)}});
+  }
+  return moves;
+}
+
 Json json_of(const admin::proto::NodeStatus& answer) {
   google::protobuf::util::JsonPrintOptions options;
   options.preserve_proto_field_names = true;
@@ -193,6 +216,7 @@ std::string answer_as_text(const status::Outlook& outlook, bool shows_all) {
                                             copy.problem().empty() ? "current" : copy.problem()));
     }
     text += list_whereabouts(outlook, shows_all);
+    text += list_moves(outlook);
     text += row("blocks", describe(status::total_blocks(answers)));
   }
   return text + list_problems(outlook, shows_all).text;
@@ -258,6 +282,7 @@ Json status_as_json(const status::Outlook& outlook, const status::Verdict& verdi
        {"mirrored_shards", or_null(outlook.mirrored_shards)},
        {"local_copies", local_copies_of(status)},
        {"shards", shards_of(outlook)},
+       {"moves", moves_of(outlook)},
        {"second_copy_lag_seconds", or_null(status.second_copy_lag)},
        {"backlog_bytes", or_null(outlook.backlog_bytes)},
        {"slowest_shard", or_null(status.slowest_shard)},

@@ -318,6 +318,7 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
     outlook.backlog_bytes = outlook.here.backlog_bytes;
   }
   outlook.shards = whereabouts_of(config, outlook.here, *outlook.seen.here.answers);
+  outlook.moves = moves_in(config, site, *outlook.seen.here.answers);
   assess_service(config, outlook);
   doubt_last_word(outlook);
   assess_survival(config, outlook);

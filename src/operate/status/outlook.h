@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "status/history_health.h"
+#include "status/move_progress.h"
 #include "status/observer.h"
 #include "status/site_status.h"
 #include "status/stall.h"
@@ -36,6 +37,8 @@ struct Outlook {
   // The databases that no other host would serve by itself if theirs were lost now. Known only from
   // the source.
   std::optional<std::vector<std::string>> down_after_a_loss;
+
+  std::vector<MoveProgress> moves;  // Of copies in this site.
 
   // At a source.
   std::map<std::string, Whereabouts> shards;

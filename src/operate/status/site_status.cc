@@ -275,7 +275,7 @@ void locate_shards(const config::Config& config, const Copies& copies, const Ans
       if (shard->has_parent_position()) status.parent_positions[name] = shard->parent_position();
     }
     if (good.empty()) continue;
-    const std::string& home = config.shards.at(name).home.at(status.site);
+    const std::string& home = config::home_of(config.shards.at(name), status.site);
     status.node_of_shard[name] = std::ranges::max(good, {}, [&](const Copy& copy) {
                                    return aptness(copy, home, status);
                                  }).node;
@@ -421,7 +421,7 @@ void set_outsiders_aside(const config::Config& config, const wire::SiteRecord& r
     auto rank = [&](const Copy& copy) {
       const std::uint64_t image = copy.shard->image_cut();
       return std::tuple(image, image == 0 ? copy.shard->journaled_bytes() : 0,
-                        aptness(copy, config.shards.at(name).home.at(status.site), status));
+                        aptness(copy, config::home_of(config.shards.at(name), status.site), status));
     };
     status.node_of_shard[name] = std::ranges::max(outsider.mapped(), {}, rank).node;
   }

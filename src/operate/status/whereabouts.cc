@@ -40,7 +40,7 @@ std::map<std::string, Whereabouts> whereabouts_of(const config::Config& config,
   for (const auto& [name, shard] : config.shards) {
     Whereabouts& one = all[name];
     one = {.node = group::Placement(config, status.epoch, shard).owner(),
-           .home = shard.home.at(status.site),
+           .home = config::home_of(shard, status.site),
            .is_serving = status.serving_shards.contains(name),
            .obstacle = "it has no local copy"};
     for (const config::Volume& volume : shard.volumes) one.databases.insert(volume.database);

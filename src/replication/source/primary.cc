@@ -109,6 +109,8 @@ void Primary::aim_local_feed() {
         copies != standby_nodes_ && rule_holds("feed-the-second-copies-through-the-rejoin");
     aim = {is_fed ? copies.front() : "", true};
   }
+  trade_feeds(aim);
+  aim_extra_feed();
   if (local_feed_ && local_feed_->aim() == aim) return;
   local_feed_.reset();
   if (aim.node.empty()) return;
@@ -199,7 +201,7 @@ void Primary::on_home() {
           [this] { return sender_ && sender_->is_shipping(); },
           [this] { return sender_ && sender_->is_held_by_the_link(); },
           [this] { site_->station().note_keeping_up(); },
-          [this] { return local_feed_ ? local_feed_->needs_from() : std::nullopt; },
+          [this] { return local_copies_need(); },
           [this] { return heir_has(); }, [this] { return heir_terms(); },
           [this] { return may_have_an_heir(); },
           [this] { return site_->station().has_word_for_etcd(); },
@@ -242,6 +244,7 @@ void Primary::take_cut(const cut::CompleteCut& cut) {
   const bool is_viewed = on_cut_ && on_cut_(cut);
   outbox_->cuts().add(cut);
   if (local_feed_) local_feed_->on_complete(cut, is_viewed);
+  if (extra_feed_) extra_feed_->on_complete(cut, is_viewed);
   const rejoin::Interim& interim = site_->interim();
   if (sender_ && interim.feeds_second_copies() && !interim.awaits_rejoin() &&
       sender_->status().committed_cut != 0) {
@@ -252,6 +255,7 @@ void Primary::take_cut(const cut::CompleteCut& cut) {
 
 void Primary::ship() {
   if (local_feed_) local_feed_->pump();
+  if (extra_feed_) extra_feed_->pump();
   if (sender_) sender_->on_progress();
 }
 
@@ -326,6 +330,7 @@ void Primary::stop_sender() {
   if (sender_) last_committed_ = committed();
   sender_.reset();
   local_feed_.reset();
+  extra_feed_.reset();
 }
 
 void Primary::start_sender() {

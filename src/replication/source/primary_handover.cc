@@ -91,6 +91,7 @@ void Primary::describe_handover(admin::proto::ShardStatus& status) const {
   if (heir_.empty() || !is_present()) return;
   if (is_paused_) site_->interim().describe_local_copy(terms_.shard, "nothing feeds it", status);
   if (!frontend_) return;
+  describe_move(*status.mutable_local_copy());
   status.mutable_local_copy()->set_obstacle(obstacle_to_handover());
   const std::string rest =
       takeover::why_handovers_rest(wire::last_move(terms_.epoch, terms_.shard), env_.clock.wall());

@@ -137,6 +137,10 @@ void Door::on_request(wire::CallerId caller, ship::proto::ToStandby message, Byt
     return pass_on(std::move(message), std::move(body));
   }
   if (!message.has_hello()) return;  // The rest of a stream that was refused.
+  if (config::seats_of(shard_, node_.site).extra == node_.name && !is_at_source() &&
+      !is_partner(caller) && message.hello().epoch().number() == events_.epoch().number()) {
+    return refuse(caller, {"this copy is being moved", EBUSY});
+  }
   if (message.hello().only_asks()) return answer_question(caller, message.hello());
   const auto replica = admit(caller, message.hello());
   if (!replica) return refuse(caller, replica.error(), message.hello().layout());

@@ -183,10 +183,35 @@ void Replica::set_layout(ship::proto::Layout layout) {
 
 // A source that only calls to see what a copy holds does not make it lead.
 void Replica::lead(bool leads) {
+  leads &= !is_extra_;
   if (std::exchange(leads_, leads) == leads) return;
   relay_.reset();
+  joiners_relay_.reset();
   if (leads) start_relay();
   events_.on_offer();
+}
+
+void Replica::set_copies(std::string partner, std::string joiner, bool is_extra) {
+  if (partner_.empty()) return;  // It is about to be opened again.
+  const bool has_new_partner = std::exchange(partner_, std::move(partner)) != partner_;
+  const bool has_new_joiner = std::exchange(joiner_, std::move(joiner)) != joiner_;
+  if (std::exchange(is_extra_, is_extra) && !is_extra && !receiver_) disconnect();
+  if (is_extra || !leads_) return lead(false);
+  if (has_new_partner) {
+    start_relay();
+    events_.on_offer();
+  } else if (has_new_joiner) {
+    start_joiners_relay();
+  }
+}
+
+void Replica::start_joiners_relay() {
+  joiners_relay_.reset();
+  if (joiner_.empty()) return joiners_changes_.reset();
+  const bool is_this_epoch = inbox_->newest().epoch() == terms_.epoch.number();
+  joiners_changes_.emplace(is_this_epoch ? inbox_->newest() : ship::proto::Progress{});
+  joiners_relay_ = std::make_unique<ship::Relay>(env_, *inbox_, *joiners_changes_, *vitals_, terms_,
+                                                 std::vector{joiner_}, [] {});
 }
 
 void Replica::start_grace() {
@@ -207,6 +232,7 @@ void Replica::start_relay() {
   relay_ = std::make_unique<ship::Relay>(
       env_, *inbox_, *changes_, *vitals_, terms_, std::vector{partner_},
       [this] { env_.loop.post(lifetime_.guard([this] { on_confirmed(); })); });
+  start_joiners_relay();
 }
 
 void Replica::on_message(ship::proto::ToStandby message, Bytes body) {
@@ -255,6 +281,13 @@ void Replica::on_batch(const ship::Pieces& pieces, ByteView data, const ship::pr
   // That vouches only for this copy: where a first copy has not come, the partner's file differs.
   if (was_compared && rule_holds("compare-the-partner-too")) return start_relay();
   relay_->forward(pieces, data, head);
+  if (!joiners_relay_) return;
+  if (head.is_catch_up()) {
+    joiners_changes_.emplace(head.after());
+  } else {
+    joiners_changes_->add(pieces, head.after());
+  }
+  joiners_relay_->forward(pieces, data, head);
 }
 
 void Replica::on_confirmed() {

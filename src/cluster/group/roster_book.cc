@@ -1,0 +1,102 @@
+#include "group/roster_book.h"
+
+#include <xxhash.h>
+
+#include <cerrno>
+
+#include "env/whole_file.h"
+#include "wire/pack.h"
+#include "wire/record.h"
+
+namespace tidemark::group {
+namespace {
+
+constexpr std::uint64_t kMaxFileBytes = 128 * kMiB;
+constexpr std::size_t kChecksumDigits = 16;
+
+std::string path_in(const std::string& data_dir) { return data_dir + "/rosters"; }
+
+Bytes with_checksum(const Bytes& content) {
+  return fmt::format("{}{:016x}", content, XXH3_64bits(content.data(), content.size()));
+}
+
+}  // namespace
+
+RosterBook::RosterBook(env::Env env, const std::string& data_dir, Events events)
+    : env_(env), data_dir_(data_dir), events_(std::move(events)) {}
+
+Result<Rosters> RosterBook::read(env::Disk& disk, const std::string& data_dir) {
+  const auto file = env::read_file(disk, path_in(data_dir), kMaxFileBytes);
+  if (!file && file.error().code == ENOENT) return Rosters{};
+  TRY(file);
+  TRY(disk.sync_folder(data_dir));  // A killed process may have left the rename unsynced.
+  const Bytes content = file->substr(0, file->size() - std::min(file->size(), kChecksumDigits));
+  const auto rosters = wire::unpack<Rosters>(content);
+  if (!rosters || with_checksum(content) != *file) {
+    return std::unexpected(Error{path_in(data_dir) + " is damaged", EBADMSG});
+  }
+  TRY(wire::check_format(path_in(data_dir), rosters->format(), kRostersFormat));
+  return *rosters;
+}
+
+Status RosterBook::load() {
+  const auto stored = read(env_.disk, data_dir_);
+  if (!stored && stored.error().code == EBADMSG) {
+    env_.log.warn("{}", stored.error().message);
+    return {};
+  }
+  TRY(stored);
+  latest_ = *stored;
+  follow(latest_);
+  return {};
+}
+
+void RosterBook::set_edition(const Bytes& its_rosters) {
+  of_edition_ = unpack_rosters(its_rosters);
+  follow(followed_);
+}
+
+Rosters RosterBook::beyond_the_edition(const Rosters& rosters) const {
+  Rosters later;
+  for (const Roster& roster : rosters.all()) {
+    const Roster* kept = find_roster(of_edition_, roster.site(), roster.shard());
+    if (kept == nullptr || version_of(roster) > version_of(*kept)) *later.add_all() = roster;
+  }
+  return later;
+}
+
+void RosterBook::follow(Rosters rosters) {
+  followed_ = std::move(rosters);
+  news_ = beyond_the_edition(followed_);
+  checksum_ = checksum_of(news_);
+}
+
+void RosterBook::learn(const Rosters& rosters) {
+  if (!raise_by_signed(env_.network, latest_, beyond_the_edition(rosters))) return;
+  is_stored_ = false;
+  store();
+}
+
+void RosterBook::store() {
+  if (is_stored_ || std::exchange(is_storing_, true)) return;
+  is_stored_ = true;
+  latest_.set_format(kRostersFormat);
+  if (!worker_) worker_ = env_.loop.worker("rosters", env::Priority::kBackground);
+  worker_->compute(
+      [this, content = with_checksum(latest_.SerializeAsString())] {
+        return env::replace_file(env_.disk, path_in(data_dir_), content);
+      },
+      [this, rosters = latest_](const Status& stored) mutable {
+        is_storing_ = false;
+        if (!std::exchange(has_failed_, !stored) && !stored) {
+          env_.log.error("cannot store the rosters: {}", stored.error().message);
+        }
+        stored ? store() : void(is_stored_ = false);
+        // A copy must be able to leave a standby's full disk.
+        if (!stored && events_.is_source()) return;
+        follow(std::move(rosters));
+        events_.on_change();
+      });
+}
+
+}  // namespace tidemark::group
