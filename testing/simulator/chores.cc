@@ -27,6 +27,14 @@ Status Chore::attempt(std::string_view name, const Command& command) {
   return outcome;
 }
 
+Status Chore::attempt_for(Nanos patience, const std::function<Status()>& command) {
+  Status outcome = errand_.interrupt_after(patience, command);
+  cluster_.console(cluster_.source())
+      .env()
+      .log.info("{}", outcome ? "done" : outcome.error().message);
+  return outcome;
+}
+
 void Chore::insist(std::string_view name, const Command& command) {
   while (!attempt(name, command)) sleep(cluster_.world().random().draw(kBetweenAttempts));
 }

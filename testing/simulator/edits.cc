@@ -4,6 +4,7 @@
 
 #include "group/placement.h"
 #include "simulator/commands.h"
+#include "simulator/copy_moves.h"
 #include "simulator/moves.h"
 #include "simulator/old_hosts.h"
 
@@ -197,7 +198,7 @@ void add_host(Mayhem& m) {
     for (const auto& [site, unused] : file.sites) {
       shard.home[site] = m.any_node(site);
       if (m.random.chance(0.4)) continue;
-      // Its name comes last, so it takes over the second copies of the last node.
+      // Its name comes last, so by the order of nodes it would get the last one's second copies.
       shard.home[site] = added.emplace_back(new_name(m, site + "-9"));
       add_node(file, site, added.back());
     }
@@ -218,6 +219,7 @@ void add_host(Mayhem& m) {
 }
 
 void remove_host(Mayhem& m) {
+  if (m.copy_moves > 0 || is_any_copy_moving(m.cluster.config())) return;  // It may be needed.
   begin_edit_of_nodes(m, [&m](Chore& chore, config::Config file) {
     (m.random.chance(0.5) ? remove_source_host : remove_standby_host)(m, chore, std::move(file));
   });

@@ -23,6 +23,7 @@ std::map<std::string, std::string> settings_of(const config::Config& config) {
 }  // namespace
 
 const config::Document& Files::add(config::Config config) {
+  for (auto& [name, shard] : config.shards) shard.seats.clear();
   auto settings = settings_of(config);
   return documents_.emplace_back(std::to_string(documents_.size()), std::move(config),
                                  std::move(settings));
@@ -52,6 +53,9 @@ Status Files::reload(admin::Desk& desk, const config::Document& file,
   auto etcd_of = [&](const std::string& site) -> env::Etcd& {
     if (!etcds_[site]) etcds_[site] = world_.etcd(site).client(kOperator);
     return *etcds_[site];
+  };
+  options.read = [this](const std::string& text) -> Result<config::Document> {
+    return documents_.at(std::stoul(text));
   };
   return admin::reload(desk, file, etcd_of, notes::read_lagging_files,
                        history::past_lost_with_copies, options);

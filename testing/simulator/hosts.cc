@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "ship/protocol.h"
+#include "simulator/seating.h"
 #include "wire/pack.h"
 
 namespace tidemark::simulator {
@@ -18,7 +19,8 @@ std::string text_of(const env::Message& message) {
 
 }  // namespace
 
-Hosts::Hosts(fake::World& world, config::Config config) : world_(world) {
+Hosts::Hosts(fake::World& world, config::Config config)
+    : world_(world), seating_(std::make_shared<Seating>()) {
   edit(std::move(config));
   for (auto& [name, host] : hosts_) host.is_installed = true;
   // Logs what that shard ships; the gain was not measured. Off, since it floods the log. Set it to
@@ -81,7 +83,26 @@ void Hosts::edit(config::Config file) {
     if (!hosts_.contains(name)) add_host(world_.add_machine(name, node.site));
   }
   Parts parts = parts_of(file);
+  if (!files_.empty()) follow_rosters();
   files_.push_back({texts_.add(std::move(file)), std::move(parts)});
+  if (files_.size() == 1) return;
+  wire::SiteRecord highest;
+  for (const auto& [name, host] : hosts_) {
+    if (host.process && host.process->has_node())
+      wire::raise(highest, host.process->node().record());
+  }
+  seating_->expect(files_.at(files_.size() - 2).seated, highest.epoch(), files_.back().seated);
+}
+
+void Hosts::follow_rosters() {
+  File& file = files_.back();
+  for (const auto& [name, host] : hosts_) {
+    if (!host.process || !host.process->has_node()) continue;
+    const group::ConfigKeeper& keeper = host.process->keeper();
+    const std::string& text = keeper.edition().text();
+    seating_->hear(keeper, text.substr(0, text.find(' ')) == file.document.text, file.seated);
+  }
+  moved_copies_ = seating_->moved_copies();
 }
 
 void Hosts::give_own_file(const std::string& name, config::Config file) {
@@ -119,11 +140,14 @@ config::Config Hosts::held_config(const std::string& site) const {
       latest = &running->keeper();
     }
   }
-  return latest == nullptr ? config() : latest->seat().read(latest->edition().text())->config;
+  if (latest == nullptr) return config();
+  config::Config held = latest->seat().read(latest->edition().text())->config;
+  group::reseat(held, latest->edition().rosters(), seating_->rosters());
+  return held;
 }
 
 std::set<std::string> Hosts::holders_of(const std::string& shard, const std::string& site) const {
-  std::set<std::string> holders;
+  std::set<std::string> holders = seating_->holders_of(shard, site);
   for (const File& file : files_) {
     const config::Config& config = file.document.config;
     if (!config.shards.contains(shard)) continue;
@@ -235,6 +259,7 @@ bool Hosts::is_troubled(const std::string& site) const {
 }
 
 void Hosts::watch() {
+  follow_rosters();
   for (auto& [name, host] : hosts_) {
     host.may_fail |= has_disk_fault(name);
     const fake::DiskFaults& faults = machine(name).disk().faults();

@@ -187,8 +187,12 @@ constexpr auto kStrikes = std::to_array<Strike>({
 Status run_move(Mayhem& m, admin::Desk& desk, const admin::MoveWish& wish, const Status& stopping) {
   auto plan = admin::plan_move(desk, m.cluster.source(), wish);
   TRY(plan);
+  return carry_out(m, desk, *plan, stopping);
+}
+
+Status carry_out(Mayhem& m, admin::Desk& desk, admin::MovePlan& plan, const Status& stopping) {
   std::vector<ExpectedMove*> expected;
-  for (const admin::Move& move : plan->moves) {
+  for (const admin::Move& move : plan.moves) {
     expected.push_back(&m.cluster.oracle().ownership().expect_move(move.shard));
     expected.back()->parts = nullptr;
   }
@@ -196,7 +200,7 @@ Status run_move(Mayhem& m, admin::Desk& desk, const admin::MoveWish& wish, const
     for (ExpectedMove* move : expected) move->parts = &m.cluster.hosts().parts();
   };
   Status moved = admin::carry_out(
-      desk, *plan,
+      desk, plan,
       {[&](const std::string& step) { desk.say(step); }, [&](const auto&...) { return stopping; }});
   for (ExpectedMove* move : expected) {
     move->was_refused = !moved && moved.error().message.starts_with("nothing was moved");
@@ -274,6 +278,13 @@ void move_back_and_forth(Mayhem& m) {
   }
 }
 
+void ambush(Mayhem& m, const std::string& node) {
+  const bool is_at_source = m.cluster.machine(node).site() == m.cluster.source();
+  m.say("an ambush for " + node);
+  Callback<> end = m.random.one_of({die, die, hang, is_at_source ? cut_off : die})(m, node);
+  m.undo(m.any_duration() * 2, std::move(end));
+}
+
 Ambush::Ambush(Mayhem& m) : m_(m) {
   for (const std::string& node : m.cluster.config().nodes_of(m.cluster.source())) {
     if (m.random.chance(0.5)) m.first_disks[node] = m.cluster.machine(node).disk().snapshot();
@@ -315,11 +326,7 @@ void Ambush::spring(const std::string& shard) {
   const auto holders = m_.cluster.config().copies_of(
       m_.cluster.config().shards.at(shard),
       m_.random.chance(0.8) ? m_.cluster.source() : m_.cluster.standby());
-  const std::string& node = m_.random.pick(holders);
-  const bool is_at_source = m_.cluster.machine(node).site() == m_.cluster.source();
-  m_.say("an ambush for " + node);
-  Callback<> end = m_.random.one_of({die, die, hang, is_at_source ? cut_off : die})(m_, node);
-  m_.undo(m_.any_duration() * 2, std::move(end));
+  ambush(m_, m_.random.pick(holders));
 }
 
 void Ambush::roll_back_etcd() {

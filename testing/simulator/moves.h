@@ -15,11 +15,15 @@ Status survive_a_lost_host(Mayhem& m);
 // As `tidemark move`. `stopping` is what comes of stopping the engines.
 Status run_move(Mayhem& m, admin::Desk& desk, const admin::MoveWish& wish,
                 const Status& stopping = {});
+Status carry_out(Mayhem& m, admin::Desk& desk, admin::MovePlan& plan, const Status& stopping = {});
 Status move_all_home(Mayhem& m, Chore& chore);
 // A handover that it forgets half way may be undone, which renames the databases once more.
 void roll_etcd_back_to(Mayhem& m, const std::string& site, const fake::Etcd::Snapshot& old);
 // Some handovers in a row, each once the last has settled.
 void move_back_and_forth(Mayhem& m);
+
+// It dies, hangs or is cut off, for a while.
+void ambush(Mayhem& m, const std::string& node);
 
 // Watches the shards' keys, and keeps etcd's content from around each change for rolling it back.
 class Ambush {

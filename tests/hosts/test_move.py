@@ -1,6 +1,7 @@
 """Shards change their owner under load: by `tidemark move`, and by themselves after a loss."""
 
 import json
+import re
 import signal
 from contextlib import contextmanager
 from typing import Any, Iterator
@@ -9,6 +10,7 @@ import nbd
 import pytest
 
 from harness import Lab, wait_until
+from steps import edit, remove_table
 
 Report = dict[str, Any]
 
@@ -106,6 +108,29 @@ def test_every_host_is_drained_rebooted_and_given_its_shards_back(lab: Lab) -> N
     assert not list(lab.dir.glob("data/east-*/shards/*/salvage/*"))
 
 
+def test_a_host_of_each_site_is_drained_and_removed_and_a_database_goes_to_any(lab: Lab) -> None:
+    start(lab, hosts=4, standby_nodes=3)
+    lab.wait_until_replicated()
+    lab.tidemark("snapshot", "create", "kept", site="west")
+    with under_load(lab):
+        assert ("mbx001", "east-3") in move(lab, "db001", to="east-3")
+        assert owners(lab)["mbx001"] == "east-3"
+        await_clients(lab)
+        lab.wait_until_movable()
+        said = "".join(lab.tidemark("drain", f"{site}-0", site=site, yes=True).stdout
+                       for site in ("west", "east"))
+        wait_until(lambda: not list(lab.dir.glob("data/*st-0/shards/**/volumes")), "the deletion")
+        lab.stop("east-0", "west-0")
+        for home, shard, site in re.findall(r"make (\S+) or \S+ the home of (\w+) in (\w+)", said):
+            edit(lab, rf'(\[shards\.{shard}\]\nhome = .*?){site}-0', rf"\g<1>{home}")
+        for node in "east-0", "west-0":
+            remove_table(lab, f"nodes.{node}")
+        wait_until(lambda: lab.tidemark("reload", site="east", yes=True, check=False).returncode == 0,
+                   "the reload to miss them")
+        [kept] = json.loads(lab.tidemark("snapshot", "list", site="west", json=True).stdout)
+        assert kept["readable"] and not kept["problems"]
+
+
 def test_a_database_that_spans_hosts_loses_its_old_clients_on_both(lab: Lab) -> None:
     start(lab, split=True)
     with under_load(lab):
@@ -137,7 +162,7 @@ def test_a_move_that_cannot_be_made_names_its_cause_and_changes_nothing(lab: Lab
     client = lab.connect("east", "db000.log")
     assert "mbx000 moves from east-0 to east-1, with db000, db003" in refusal(lab, "db003")
     assert 'no shard, node or database "west-0"' in refusal(lab, "west-0", yes=True)
-    assert "east-2 holds no copy of shard mbx000" in refusal(lab, "mbx000", to="east-2", yes=True)
+    assert "copy of shard mbx000 on east-1 moves to east-2" in refusal(lab, "mbx000", to="east-2")
     assert "west is not the source" in refusal(lab, "mbx000", site="west", yes=True)
     lab.config.write_text(lab.config.read_text().replace("source_copies = 2", "source_copies = 1"))
     lab.tidemark("reload", site="east", yes=True)

@@ -59,9 +59,12 @@ def test_a_standby_that_loses_a_rack_stays_promotable(lab: Lab, named: str) -> N
     if named == "by a reload":
         assert holders_of(lab, "mbx000") == ["west-0", "west-1"]
         lab.config.write_text(with_racks)
-        asked = lab.tidemark("reload", site="east", check=False)
-        assert asked.returncode != 0 and "give up the copy of mbx000 on west-1" in asked.stdout
-        lab.tidemark("reload", site="east", yes=True)
+        said = lab.tidemark("reload", site="east").stdout
+        assert "leave both copies of mbx000 in rack" in said
+        assert holders_of(lab, "mbx000") == ["west-0", "west-1"]
+        for n in range(len(tomllib.loads(with_racks)["shards"])):
+            lab.tidemark("move", f"mbx00{n}", "--from", f"west-{(n + 1) % 4}", site="west",
+                         to=f"west-{(n + 2) % 4}", yes=True)
         lab.kill("west-3")  # Its host's file does not decide its rack.
         lab.config.write_text(re.sub(r"(?m)^rack = .*\n", "", with_racks))
         lab.start("west-3")

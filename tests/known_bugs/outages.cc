@@ -48,49 +48,6 @@ TEST(KnownBug, AFailoverKeepsADatabaseOnOneHost) {
   EXPECT_EQ(owner_of(cluster, "s0"), owner_of(cluster, "s1"));
 }
 
-TEST(KnownBug, AHostThatDiesWithinAReloadThatMovesItsCopyIsHandedOver) {
-  Cluster cluster(1, {.shards = 1, .source_copies = 2});
-  cluster.oracle().expect_handover(true);
-  ASSERT_OK(cluster.start(kLight));
-  cluster.run_for(10s);
-  config::Config file = cluster.config();
-  for (const char* node : {"east-0", "east-1"}) file.nodes.at(node).rack = "a";
-  file.nodes.at("east-2").rack = "b";
-  cluster.edit(file);
-  bool has_died = false;
-  cluster.world().etcd("east").on_write([&](const std::string& key, const auto&) {
-    if (key != group::kKey || std::exchange(has_died, true)) return;
-    cluster.world().after(0ns, [&] { cluster.machine("east-0").power_cut(); });
-  });
-  admin::Desk desk = cluster.desk();
-  std::ignore = cluster.hosts().reload(desk);
-  ASSERT_TRUE(has_died);
-  cluster.run_for(30s);
-  SCOPED_TRACE("the promise");
-  EXPECT_TRUE(cluster.fresh_status("east").is_serving);
-}
-
-TEST(KnownBug, ASwitchoverChoosesNoCopyThatAReloadGivesUp) {
-  for (const Nanos delay : {50ms, 80ms, 120ms}) {
-    Cluster cluster(1, {.west_nodes = 4, .source_copies = 2});
-    ASSERT_OK(cluster.start(kLight));
-    cluster.run_for(3s);
-    cluster.oracle().expect_handover(true);
-    config::Config file = cluster.config();
-    for (auto& [name, node] : file.nodes) {
-      node.rack = name.ends_with('0') || name.ends_with('1') ? "a" : name.substr(5);
-    }
-    cluster.edit(file);
-    cluster.world().after(delay, [&] { cluster.console("west").begin_switchover(); });
-    admin::Desk desk = cluster.desk();
-    std::ignore = cluster.hosts().reload(desk);
-    std::ignore = cluster.await_command("west");
-    cluster.run_for(15s);
-    SCOPED_TRACE("the promise");
-    ASSERT_TRUE(cluster.fresh_status(cluster.source()).is_serving);
-  }
-}
-
 TEST(KnownBug, TheRestoreOfADetachedShardAwaitsNoCut) {
   Cluster cluster(1);
   ASSERT_OK(cluster.start(kLight));

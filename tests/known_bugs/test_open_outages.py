@@ -1,21 +1,11 @@
 """Open bugs that keep a database down, or a command waiting. outages.cc has the scenarios."""
 
-from expected import check_scenario, may_show, shows
+from expected import check_scenario, shows
 
 
 @shows("N113: a failover can put a database's two shards on two hosts.")
 def test_a_failover_keeps_a_database_on_one_host() -> None:
     check_scenario("AFailoverKeepsADatabaseOnOneHost")
-
-
-@shows("N125: a host that dies within a reload that moves its copy leaves its shard unserved.")
-def test_a_host_that_dies_within_a_reload_that_moves_its_copy_is_handed_over() -> None:
-    check_scenario("AHostThatDiesWithinAReloadThatMovesItsCopyIsHandedOver")
-
-
-@may_show("N127: a switchover can give a shard to the copy that a reload is giving up.")
-def test_a_switchover_chooses_no_copy_that_a_reload_gives_up() -> None:
-    check_scenario("ASwitchoverChoosesNoCopyThatAReloadGivesUp")
 
 
 @shows("K45: the restore of a detached shard waits 30 s for a cut that cannot come.")

@@ -31,7 +31,8 @@ def finds_an_error(flags: str, folder: Path) -> bool:
 
 
 @pytest.mark.parametrize("faults", [
-    "RESTORES WIPES", "RESTORES NEW_THIRD", "RESTORES LIES", "OLD_DISKS SWAPS=2 HANDOVERS=2"])
+    "RESTORES WIPES", "RESTORES NEW_THIRD", "RESTORES NEW_PARTNER", "RESTORES LIES",
+    "OLD_DISKS SWAPS=2 HANDOVERS=2"])
 def test_whoever_answers_has_every_answered_write(faults: str, tmp_path: Path) -> None:
     assert not finds_an_error(faults, tmp_path)
 
@@ -39,7 +40,7 @@ def test_whoever_answers_has_every_answered_write(faults: str, tmp_path: Path) -
 @pytest.mark.parametrize("flags", [
     "NO_VOTE", "READ_ONLY", "UNGUARDED", "SPREAD_UNDECIDED", "TITLE_OUTLASTS_LEASE",
     "ANY_FRESH_KEY", "LIES CLAIMS_UNCOUNTED", "WIPES BLANK_VOTES", "WIPES ENROL_UNASKED",
-    "WIPES ANY_CHANNEL", "NEW_THIRD VOTERS_BY_CONFIG"])
+    "WIPES ANY_CHANNEL", "NEW_THIRD VOTERS_BY_CONFIG", "NEW_PARTNER NEW_HEIR_AT_ONCE"])
 def test_each_rule_is_needed(flags: str, tmp_path: Path) -> None:
     assert finds_an_error(f"RESTORES {flags}", tmp_path)
 

@@ -8,6 +8,8 @@
  *
  * Faults: RESTORES of etcd, to any earlier value and any number of times; WIPES and OLD_DISKS of
  * one voter; a NEW_THIRD; and LIES, by which the operator vouches for an etcd that was restored.
+ * With NEW_PARTNER, node 3 takes the place of node 1 instead, as when a copy moves. `third` then tells
+ * the two sets of voters apart, and process 1 is whichever of the two inherits.
  * Every other flag breaks one rule.
  */
 #ifndef BALLOTS
@@ -22,12 +24,16 @@
 #define LEADER 2
 #define bit_of(n) (1 << (n))
 #define is_in(n, set) (((set) & bit_of(n)) != 0)
+#ifdef NEW_PARTNER
+#define voters_with(third) (5 | ((third) == 3 -> 8 : 2))
+#else
 #define voters_with(third) (3 | bit_of(third))
+#endif
 #define is_most(set) (((set) & ((set) - 1)) != 0)
 
 mtype = { MIRRORED, ALONE, HANDING_OVER };
 /* `is_fresh`: etcd has had no break since its owner wrote it. `is_won`: nor since `claim` won. */
-typedef Key { mtype state; byte owner, tail, end, third, claim; bool is_fresh, is_won };
+typedef Key { mtype state; byte owner, tail, end, third, claim; bool is_fresh, is_won, is_barred };
 typedef Vote { byte ballot, owner, claim, third }; /* Blank while `third` is zero. */
 typedef Round { byte ballot, third, heir, heard, unblank, open, later, acks; bool is_accepting };
 
@@ -47,7 +53,8 @@ inline copy_vote(to, from) {
 }
 inline copy_key(to, from) {
   to.state = from.state; to.owner = from.owner; to.tail = from.tail; to.end = from.end;
-  to.third = from.third; to.claim = from.claim; to.is_fresh = false; to.is_won = false
+  to.third = from.third; to.claim = from.claim; to.is_fresh = false; to.is_won = false;
+  to.is_barred = from.is_barred
 }
 inline clear(v) { v.ballot = 0; v.owner = 0; v.claim = 0; v.third = 0 }
 inline end_round(p) {
@@ -185,6 +192,9 @@ inline conclude(p) { spread(p); enrol(p, 0); enrol(p, 1); enrol(p, 2); enrol(p, 
 
 inline swap(i, to) {
   swaps++;
+#if defined(NEW_PARTNER) && !defined(NEW_HEIR_AT_ONCE)
+  key.is_barred = !answers(i) && (key.is_barred || key.state == ALONE || key.third != third[i]);
+#endif
 #if defined(LIES) && !defined(GOES_ALONE)
   stop(i);
 #elif !defined(TITLE_OUTLASTS_LEASE)
@@ -240,6 +250,12 @@ inline node(i) {
 #ifdef NEW_THIRD
   :: owns(i) && third[i] == key.third -> third[i] = 5 - third[i]; end_round(i)
 #endif
+#ifdef NEW_PARTNER
+  :: i == 0 && third[i] == 2 -> third[i] = 3; end_round(i)
+#endif
+#ifdef UNSTORED_ROSTER
+  :: i == 0 && third[i] == 3 -> stop(i); third[i] = 2
+#endif
   fi
 }
 
@@ -275,7 +291,11 @@ inline answer(i) {
 
 inline leader() {
   if
-  :: key.state != ALONE && key.owner <= decided && key.owner < HANDOVERS &&
+#ifdef NEW_PARTNER /* The other copy knows nothing of a handover, and would take the shard again. */
+  :: key.state == MIRRORED && key.is_fresh && !key.is_barred && key.owner < decided ->
+     assert(key.third == third[1])
+#endif
+  :: key.state != ALONE && !key.is_barred && key.owner <= decided && key.owner < HANDOVERS &&
      !owns((key.owner + 1) % 2) -> /* The heir says that it is a local copy. */
      if /* It first seals the shard, also of an owner that lives. */
      :: key.state == MIRRORED -> fenced = fenced | bit_of(key.tail); key.end = tail_end[key.tail]
@@ -292,6 +312,9 @@ inline leader() {
   :: stands && best[LEADER].owner < key.owner &&
      ((is_evidence && has_promises(LEADER)) || (is_believed && is_latest && has_quorum(LEADER))) ->
      propose(LEADER, is_evidence); best[LEADER].owner = key.owner; seal[key.owner] = key.end
+#ifdef NEW_PARTNER
+     ; third[1] = key.third
+#endif
   :: has_quorum(LEADER) && best[LEADER].owner >= round[LEADER].heir -> propose(LEADER, false)
   :: is_decided(LEADER) -> conclude(LEADER); end_round(LEADER)
 #ifdef SPREAD_UNDECIDED

@@ -26,10 +26,10 @@ ConfigKeeper::ConfigKeeper(env::Env env, Seat seat, Follower& follower)
     : env_(env),
       seat_(std::move(seat)),
       follower_(follower),
-      rosters_(std::make_shared<RosterBook>(
-          env, seat_.self().data_dir,
-          RosterBook::Events{[this] { follower_.follow_rosters(); },
-                             [this] { return is_source(); }})),
+      rosters_(
+          std::make_shared<RosterBook>(env, seat_.self().data_dir,
+                                       RosterBook::Events{[this] { follower_.follow_rosters(); },
+                                                          [this] { return is_source(); }})),
       timer_(env.loop.timer([this] {
         if (!edition_.text().empty()) return seat_.config.replicate ? poll() : doubt_its_file();
         if (const Status started = start(); !started) note(started);

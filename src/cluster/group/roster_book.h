@@ -1,4 +1,5 @@
-// The latest rosters of both sites that a node has heard of, in its file "rosters". Loop thread only.
+// The latest rosters of both sites that a node has heard of, in its file "rosters". Loop thread
+// only.
 //
 // Invariant: a node of the source site follows a roster only once its disk holds it. So an owner
 // that restarts never goes back to voters that it has left.

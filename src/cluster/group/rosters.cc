@@ -116,7 +116,7 @@ std::uint64_t version_of(const Roster& roster) {
 }
 
 // An etcd that went back can give one serial twice. Either may win, but all must pick the same.
-bool is_later(const Roster& a, const Roster& b) {
+bool outranks(const Roster& a, const Roster& b) {
   return std::pair(version_of(a), std::string_view(a.warrant())) >
          std::pair(version_of(b), std::string_view(b.warrant()));
 }
@@ -132,7 +132,7 @@ bool raise(Rosters& rosters, const Roster& roster) {
   auto& all = *rosters.mutable_all();
   const auto place = std::ranges::lower_bound(all, key_of(roster), {}, key_of);
   if (place != all.end() && key_of(*place) == key_of(roster)) {
-    if (!is_later(roster, *place)) return false;
+    if (!outranks(roster, *place)) return false;
     *place = roster;
     return true;
   }
@@ -164,7 +164,7 @@ bool raise_by_signed(env::Network& network, Rosters& rosters, const Rosters& new
   bool has_risen = false;
   for (const Roster& roster : news.all()) {
     const Roster* known = find_roster(rosters, roster.site(), roster.shard());
-    if (known != nullptr && !is_later(roster, *known)) continue;
+    if (known != nullptr && !outranks(roster, *known)) continue;
     // The certificate may have expired since the order.
     const bool is_known_order = known != nullptr && terms_of(*known) == terms_of(roster) &&
                                 known->warrant() == roster.warrant() &&
@@ -234,7 +234,8 @@ Rosters keep_copies(const config::Config& running, const Rosters& known, const w
       Roster roster = roster_at(namesake != nullptr ? last_version(version_of(*namesake)) : 0,
                                 shard, site, by_order);
       if (running.shards.contains(name) &&
-          (!has_only_homes || config::seats_of(running.shards.at(name), site).version != 0)) {
+          (!has_only_homes || wire::owner_number(epoch, name) != 0 ||
+           config::seats_of(running.shards.at(name), site).version != 0)) {
         roster = kept_roster(running, next, shard, site);
       }
       if (version_of(roster) != 0 || !std::ranges::equal(roster.members(), by_order)) {

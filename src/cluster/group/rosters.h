@@ -17,7 +17,7 @@ inline constexpr const char* kRostersKey = "rosters";
 inline constexpr std::uint32_t kRostersFormat = 1;
 
 std::uint64_t version_of(const Roster& roster);  // As in config::Seats.
-bool is_later(const Roster& a, const Roster& b);
+bool outranks(const Roster& a, const Roster& b);
 const Roster* find_roster(const Rosters& rosters, const std::string& site,
                           const std::string& shard);  // Or null.
 bool raise(Rosters& rosters, const Roster& roster);   // True if that was news.
@@ -37,7 +37,8 @@ void reseat(config::Config& config, const Bytes& of_edition, const Rosters& rost
 // The move that these seats show, without what only its order has. None unless one is under way.
 std::optional<Roster> move_under_way(const config::Shard& shard, const std::string& site);
 // The beginning of the shard's next order: its serial and members.
-Roster next_roster(const config::Config& config, const config::Shard& shard, const std::string& site);
+Roster next_roster(const config::Config& config, const config::Shard& shard,
+                   const std::string& site);
 
 // What the edition of `next` must say, so that no copy leaves a node which stays. `running` has
 // been seated by `known`.

@@ -103,10 +103,11 @@ void Host::follow_document() {
 group::Follower::Standing Host::standing() const {
   if (!node_) return {.is_busy = true};
   const site::Membership* membership = node_->membership();
-  return {.record = node_->record(),
-          .is_informed = membership != nullptr && membership->is_informed(),
-          .leads = membership != nullptr && membership->leader() == name(),
-          .is_busy = node_->is_stopping() || node_->is_reloading() || (strays_ && strays_->is_busy())};
+  return {
+      .record = node_->record(),
+      .is_informed = membership != nullptr && membership->is_informed(),
+      .leads = membership != nullptr && membership->leader() == name(),
+      .is_busy = node_->is_stopping() || node_->is_reloading() || (strays_ && strays_->is_busy())};
 }
 
 Result<Host::Rehearsal> Host::rehearse(config::Document next) {
@@ -256,8 +257,8 @@ void Host::tend_moves() {
   auto has_roster = [](const auto& shard) {
     return std::ranges::any_of(shard.second.seats, [](auto& one) { return one.second.version; });
   };
-  if (mover_ || (keeper_.rosters().all().all().empty() &&
-                 std::ranges::none_of(config_.shards, has_roster))) {
+  if (mover_ ||
+      (keeper_.rosters().all().all().empty() && std::ranges::none_of(config_.shards, has_roster))) {
     return;
   }
   const config::Node& self = config_.nodes.at(name());

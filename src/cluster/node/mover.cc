@@ -126,7 +126,7 @@ void Mover::take(std::vector<Roster> steps) {
     for (const Roster& next : steps) {
       const Roster* present = group::find_roster(stored, next.site(), next.shard());
       if (present != nullptr &&
-          group::is_later(*present, *group::find_roster(judged, next.site(), next.shard()))) {
+          group::outranks(*present, *group::find_roster(judged, next.site(), next.shard()))) {
         continue;
       }
       has_changed |= group::raise(stored, next);

@@ -22,8 +22,8 @@ Status check_peers(const config::Config& running, const config::Config& next,
                    const std::string& own_site, const wire::SiteRecord& record,
                    const std::function<bool(const std::string& node)>& is_away);
 
-// Until the other site has rejoined, a second copy is all that backs its owner. So it may be given up
-// only while that serves. `is_down` is true if this node knows that it does not.
+// Until the other site has rejoined, a second copy is all that backs its owner. So it may be given
+// up only while that serves. `is_down` is true if this node knows that it does not.
 using IsDown = std::function<bool(const std::string& shard, const std::string& owner)>;
 Status check_second_copies(const config::Config& running, const config::Config& next,
                            const std::string& own_site, const wire::SiteRecord& record,

@@ -109,7 +109,8 @@ std::optional<Stop> Shard::why_stopped() const {
 }
 
 std::string Shard::why_second_copy_stopped() const {
-  if (site() != wire::Role::kSource || is_owner() || is_extra() || is_stopping_ || !why_stopped()) return "";
+  if (site() != wire::Role::kSource || is_owner() || is_extra() || is_stopping_ || !why_stopped())
+    return "";
   return fmt::format("its second copy of {} is stopped: {}", shard.name, why_stopped()->message);
 }
 

@@ -24,6 +24,7 @@ constexpr Nanos kLongestDrain = 3s;
 constexpr Nanos kShortDrain = 500ms;  // If an heir can ship the rest.
 constexpr Nanos kLongestSealing = 5s;
 constexpr std::size_t kMostInDoubt = 16;  // Past it, no new neighbours are proposed.
+constexpr const char* kBarUntilClaimed = "its owner had yet to hear that it still owns it";
 
 Lsn end_of(const mirror::Links& links) {
   Lsn end{};
@@ -47,6 +48,20 @@ bool binds(const mirror::Links& links) {
 bool names_an_heir(const mirror::ShardKey& key) {
   return !key.heir_terms().heir().empty() &&
          (key.heir_terms().bar().empty() || key.heir_terms().bar_ends_with_rejoin());
+}
+
+// An etcd that went back may hide a handover to an earlier heir, of which a new one knows nothing.
+// So only an owner that may answer passes the right to inherit to another node.
+mirror::proto::HeirTerms next_heir_terms(mirror::proto::HeirTerms wanted,
+                                         const mirror::ShardKey& last, bool may_answer) {
+  const mirror::proto::HeirTerms& named = last.heir_terms();
+  const bool is_named = named.heir() == wanted.heir() && named.bar() != kBarUntilClaimed;
+  if (!may_answer && !is_named && !wanted.heir().empty() &&
+      rule_holds("only-an-owner-that-answers-names-a-new-heir")) {
+    wanted.set_bar(kBarUntilClaimed);
+    wanted.clear_bar_ends_with_rejoin();
+  }
+  return wanted;
 }
 
 // How long `holds` has been true, which `since` remembers.
@@ -100,8 +115,7 @@ void Guard::tend_claim() {
       env_, options_.poll, key_.entry().revision,
       Claim::Events{[this] { return !has_title_; },
                     [this] { return has_title_ && has_lease(false); }, events_.has_operators_word,
-                    on_holds, on_won,
-                    std::ref(events_.on_superseded)});
+                    on_holds, on_won, std::ref(events_.on_superseded)});
 }
 
 // The leader leaves the run as it is. An etcd that went back shows an earlier run, and serial.
@@ -486,9 +500,10 @@ mirror::Links Guard::wanted_links() {
 
 bool Guard::is_key_outdated() const {
   if (key_.value().won().SerializeAsString() != won_.SerializeAsString()) return true;
-  return !registered_.empty() &&
-         (key_.entry().revision == doubted_at_ || key_.value().heir_terms().SerializeAsString() !=
-                                                      events_.heir_terms().SerializeAsString());
+  if (registered_.empty()) return false;
+  const auto wanted = next_heir_terms(events_.heir_terms(), key_.value(), has_title_ && has_lease(false));
+  return key_.entry().revision == doubted_at_ ||
+         key_.value().heir_terms().SerializeAsString() != wanted.SerializeAsString();
 }
 
 void Guard::change_key() {
@@ -600,7 +615,10 @@ void Guard::write(mirror::ShardKey::State state, mirror::Links links, Lsn end) {
     next.set_mandate(
         ship::Notary(options_.neighbours.secret, next.durable().incarnation()).mandate());
     if (auto heir_terms = events_.heir_terms(); !heir_terms.heir().empty()) {
-      *next.mutable_heir_terms() = std::move(heir_terms);
+      // One that seals itself has only just stopped answering.
+      auto is_leased = [now = env_.clock.boot()](auto& link) { return now < link->leased_until(); };
+      const bool is_sure = state == mirror::ShardKey::SEALED ? is_granted(is_leased) : has_lease(false);
+      *next.mutable_heir_terms() = next_heir_terms(std::move(heir_terms), key_.value(), has_title_ && is_sure);
     }
   }
   if (state == mirror::ShardKey::SEALED && next.has_heir_terms()) next.set_cause(cause_);

@@ -23,7 +23,8 @@ StandIn::Shard as_sealed(StandIn::Shard shard, const mirror::ShardKey& seal) {
     return shard;
   }
   shard.local_copy = shard.extra_copy;
-  if (std::ranges::count(shard.peers, shard.local_copy) == 0) shard.peers.push_back(shard.local_copy);
+  if (std::ranges::count(shard.peers, shard.local_copy) == 0)
+    shard.peers.push_back(shard.local_copy);
   return shard;
 }
 
@@ -205,8 +206,8 @@ void TakeoverLeader::act(const std::string& shard, Case& absent) {
   } else if (mirror::is_sealed(shard_key) && !absent.stand_in) {
     if (absent.config_suits != absent.key.entry.revision) return check_config(shard, absent);
     env_.log.info("{}: its last writes are safe; standing in for its node", shard);
-    absent.stand_in =
-        std::make_unique<StandIn>(env_, cuts_, pacing_, as_sealed(configured, shard_key), absent.key, [this, &absent] {
+    absent.stand_in = std::make_unique<StandIn>(
+        env_, cuts_, pacing_, as_sealed(configured, shard_key), absent.key, [this, &absent] {
           look_soon();
           absent.stand_in.reset();
         });

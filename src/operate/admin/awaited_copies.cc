@@ -34,7 +34,8 @@ std::map<std::string, std::string> awaited_copies(const config::Config& config,
     for (const std::string& node : config.copies_of(shard, epoch.source_site())) {
       const auto image = image_cut_on(node, name, answers);
       best = std::max(best, image.value_or(0));
-      const bool comes_first = silent.empty() || node == config::home_of(shard, epoch.source_site());
+      const bool comes_first =
+          silent.empty() || node == config::home_of(shard, epoch.source_site());
       if (!image && !gone.contains(node) && comes_first) silent = node;
     }
     const std::uint64_t last = wire::last_commit_with(record, name);  // 0.2.0 noted none.

@@ -40,8 +40,8 @@ class Errand {
     for (const CopyMove& move : moves) {
       const Roster* roster = group::find_roster(known_, site_, move.shard);
       if (roster == nullptr || !is_under_way(move) || roster->stage() != Roster::FILLING) {
-        return fail("{} is a copy of shard {} by now: move it back once the move has ended", move.to,
-                    move.shard);
+        return fail("{} is a copy of shard {} by now: move it back once the move has ended",
+                    move.to, move.shard);
       }
       undone.emplace_back(*roster).set_stage(Roster::UNDONE);
     }
@@ -172,7 +172,8 @@ class Errand {
       const status::Answers answers = desk_.ask(site_);
       TRY(exchange_rosters());
       for (status::MoveProgress& now : status::moves_in(config_, site_, answers)) {
-        const bool is_still_copying = now.is_copying && now.copied_bytes != last[now.shard].copied_bytes;
+        const bool is_still_copying =
+            now.is_copying && now.copied_bytes != last[now.shard].copied_bytes;
         if (is_still_copying || now.waits_for != last[now.shard].waits_for) {
           deadline = desk_.now() + kPatience;
         }
@@ -187,8 +188,10 @@ class Errand {
       }
       if (line.empty()) return await_hearing(wave);
       if (desk_.now() > deadline) {
-        return fail("the move stands still, and goes on by itself once it can, unless you --cancel "
-                    "it: {}{}", line, causes_of(summarize(config_, site_, answers)));
+        return fail(
+            "the move stands still, and goes on by itself once it can, unless you --cancel "
+            "it: {}{}",
+            line, causes_of(summarize(config_, site_, answers)));
       }
       if (desk_.now() < tell_at || std::exchange(told, line) == line) continue;
       tell_at = desk_.now() + kTellInterval;
@@ -252,7 +255,7 @@ Status check_copies_can_move(const config::Config& config, const std::string& si
                              const status::Answers& answers) {
   if (config.standby_copies < 2) {
     return fail(
-        "a copy moves only beside another: set replication.standby_copies = 2, and run `tidemark "
+        "a copy moves only beside another: set replication.target_copies = 2, and run `tidemark "
         "reload`");
   }
   const wire::SiteRecord& record = answers.highest;

@@ -147,7 +147,8 @@ class Planner {
     const auto idlest = choose(party, owner, true);
     if (must_copy_first) TRY(idlest);
     // That costs a second copy, so it must spare the partner a load that another node can take.
-    const bool is_worth_it = idlest && !has_moved && served_[*idlest] < served_[party.members.back()] &&
+    const bool is_worth_it = idlest && !has_moved &&
+                             served_[*idlest] < served_[party.members.back()] &&
                              status_.serving_shards.contains(*party.shards.begin());
     if (must_copy_first || is_worth_it) replace(party, 1, *idlest, plan_.copies);
     const std::string heir = party.members.back();

@@ -30,9 +30,9 @@ struct MovePlan {
   std::string site;
   std::uint64_t epoch = 0;
   std::vector<Move> moves;
-  std::vector<CopyMove> copies;  // These go before those,
+  std::vector<CopyMove> copies;        // These go before those,
   std::vector<CopyMove> later_copies;  // and these after.
-  bool cancels = false;  // The first.
+  bool cancels = false;                // The first.
 };
 
 struct MoveEvents {
@@ -47,7 +47,8 @@ Status check_site_can_move(const config::Config& config, const status::SiteStatu
 
 Result<MovePlan> plan_move(Desk& desk, const std::string& site, const MoveWish& wish);
 // Leaves those nodes no shard and no copy.
-Result<MovePlan> plan_drain(Desk& desk, const std::string& site, const std::set<std::string>& nodes);
+Result<MovePlan> plan_drain(Desk& desk, const std::string& site,
+                            const std::set<std::string>& nodes);
 // Returns once every move is done, or else says which are not. Until a move can be quick, the
 // shards serve on. The desk's etcd must be the site's.
 Status carry_out(Desk& desk, MovePlan& plan, const MoveEvents& events);

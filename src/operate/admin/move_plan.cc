@@ -100,20 +100,20 @@ Result<MovePlan> plan_at_standby(const config::Config& config, const MoveWish& w
   }
   std::map<std::string, std::string> leavers;  // By shard.
   for (const std::string& name : wish.names) {
-    const bool is_node = !config.shards.contains(name) &&
-                         std::ranges::count(config.nodes_of(plan.site), name) > 0;
+    const bool is_node =
+        !config.shards.contains(name) && std::ranges::count(config.nodes_of(plan.site), name) > 0;
     bool is_known = is_node;
     for (const auto& [shard_name, shard] : config.shards) {
       const std::vector<std::string> members = config.copies_of(shard, plan.site);
-      const bool is_named = is_node ? std::ranges::count(members, name) > 0
+      const bool is_named = is_node                        ? std::ranges::count(members, name) > 0
                             : config.shards.contains(name) ? name == shard_name
                                                            : databases_of(shard).contains(name);
       if (!is_named) continue;
       is_known = true;
       const bool is_there = std::ranges::count(members, wish.to) > 0;
-      const std::string from = is_node ? name
+      const std::string from = is_node              ? name
                                : !wish.from.empty() ? wish.from
-                               : is_there ? ""
+                               : is_there           ? ""
                                           : choose_leaver(config, shard, wish.to, answers);
       for (const std::string& kin : neighbouring_kin(config, shard, plan.site)) {
         leavers.emplace(kin, from);

@@ -42,8 +42,9 @@ bool is_a_home_about_to_hold(const config::Config& config, const status::SiteSta
   return std::ranges::any_of(answers.nodes, [&](const auto& node) {
     return std::ranges::any_of(node.second.shards(), [&](const proto::ShardStatus& copy) {
       const auto shard = config.shards.find(copy.name());
-      return shard != config.shards.end() && config::home_of(shard->second, status.site) == node.first &&
-             !copy.is_in_step() && copy.next_cut() <= status.committed_cut &&
+      return shard != config.shards.end() &&
+             config::home_of(shard->second, status.site) == node.first && !copy.is_in_step() &&
+             copy.next_cut() <= status.committed_cut &&
              copy.next_cut() + kCutsInFlight > status.committed_cut;
     });
   });

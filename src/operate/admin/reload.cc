@@ -220,13 +220,14 @@ class Reload {
     auto running = group::open_edition(*present, options_.read ? options_.read : as_a_file);
     TRY(running);
     group::seat(running->config, known);
-    kept_ = group::keep_copies(running->config, known, before_.at(source_).highest.epoch(), config_);
+    kept_ =
+        group::keep_copies(running->config, known, before_.at(source_).highest.epoch(), config_);
     group::reseat(config_, kept_.SerializeAsString(), known);
     for (const auto& [site, answers] : before_) {
       for (const auto& [node, answer] : answers.nodes) {
         if (kept_.all().empty() || answer.follows_rosters()) continue;
-        return fail("{} runs an earlier release, which would move copies for this: upgrade it first",
-                    node);
+        return fail(
+            "{} runs an earlier release, which would move copies for this: upgrade it first", node);
       }
     }
     return {};

@@ -30,7 +30,8 @@ std::string describe(const config::Config& config, const admin::CopyMove& move, 
                      fmt::join(admin::databases_of(shard), ", "));
 }
 
-void report_moves(const config::Config& config, const admin::MovePlan& plan, const Status& outcome) {
+void report_moves(const config::Config& config, const admin::MovePlan& plan,
+                  const Status& outcome) {
   Json& moves = report() = Json::array();
   for (const admin::Move& move : plan.moves) {
     moves.push_back({{"shard", move.shard},
@@ -81,7 +82,8 @@ Status follow_plan(Session& session, admin::MovePlan& plan, const Options& optio
     say("The new copies are current. Each old one is deleted once nothing can need it");
   }
   if (moves_any) {
-    say("They take writes there, and no acknowledged write was lost. `tidemark exports` lists their "
+    say("They take writes there, and no acknowledged write was lost. `tidemark exports` lists "
+        "their "
         "new names");
   }
   if (!moves_any && !copies_any) say("There is nothing to move");
@@ -140,7 +142,8 @@ void add_move_command(CLI::App& app) {
   command
       .add_flag("--home", options->wish.is_homeward, "Back home. A node gets its own shards back")
       ->excludes(to);
-  command.add_option("--from", options->wish.from, "The node whose copy goes, if that serves nothing")
+  command
+      .add_option("--from", options->wish.from, "The node whose copy goes, if that serves nothing")
       ->needs(to);
   command.add_flag("--cancel", options->wish.cancels, "Stop making their new copies")->excludes(to);
   command.add_flag("--yes", options->yes, "Do it. Without this, only show the plan");

@@ -98,7 +98,8 @@ std::string list_moves(const status::Outlook& outlook) {
   std::string text;
   for (const status::MoveProgress& move : outlook.moves) text += row("moving", move.describe());
   for (const auto& [node, answer] : outlook.seen.here.answers->nodes) {
-    for (const auto& [shard, why] : std::map<std::string, std::string>(answer.stray_copies().begin(), answer.stray_copies().end())) {
+    for (const auto& [shard, why] : std::map<std::string, std::string>(
+             answer.stray_copies().begin(), answer.stray_copies().end())) {
       text += row("old copy", fmt::format("{} is still on {}, as {}", shard, node, why));
     }
   }

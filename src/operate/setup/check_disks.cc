@@ -81,7 +81,8 @@ Needs survey_shards(const config::Config& config, const config::Node& node, Repo
         needs.in_all += left_to_allocate(folder / "volumes" / volume.name, volume.size);
       }
     }
-    if (config::home_of(shard, node.site) != node.name) for_others += needs.journals + needs.in_all - before;
+    if (config::home_of(shard, node.site) != node.name)
+      for_others += needs.journals + needs.in_all - before;
   }
   if (config.source_copies > 1 && config.nodes_of(node.site).size() == 1) {
     report.add(kWarning, "local copies", "{} has no other node to keep them: add one", node.site);

@@ -420,8 +420,9 @@ void set_outsiders_aside(const config::Config& config, const wire::SiteRecord& r
     }
     auto rank = [&](const Copy& copy) {
       const std::uint64_t image = copy.shard->image_cut();
-      return std::tuple(image, image == 0 ? copy.shard->journaled_bytes() : 0,
-                        aptness(copy, config::home_of(config.shards.at(name), status.site), status));
+      return std::tuple(
+          image, image == 0 ? copy.shard->journaled_bytes() : 0,
+          aptness(copy, config::home_of(config.shards.at(name), status.site), status));
     };
     status.node_of_shard[name] = std::ranges::max(outsider.mapped(), {}, rank).node;
   }

@@ -350,8 +350,10 @@ void HistoryService::describe_problems(admin::proto::ShardStatus& status) const 
   leveller_->describe(status);
   if (!config::seats_of(config_.shards.at(shard_), config_.nodes.at(node_).site).extra.empty()) {
     const std::vector<proto::Point> points = window_->points();
-    const auto oldest = std::ranges::find_if(points, [](auto& one) { return one.evicted().empty(); });
-    if (oldest != points.end()) status.mutable_history()->set_oldest_point_unix_ms(oldest->unix_ms());
+    const auto oldest =
+        std::ranges::find_if(points, [](auto& one) { return one.evicted().empty(); });
+    if (oldest != points.end())
+      status.mutable_history()->set_oldest_point_unix_ms(oldest->unix_ms());
   }
   // At a source, a second copy that is not fed reports nothing, and has no store once it is wiped.
   if (is_serving_) leveller_->mark_unshared(status);

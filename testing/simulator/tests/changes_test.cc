@@ -182,12 +182,12 @@ TEST(Changes, AReloadThatAPromotionOvertakesSaysSo) {
   EXPECT_THAT(outcome ? "" : outcome.error().message, testing::HasSubstr("promoted meanwhile"));
 }
 
-TEST(Changes, TheHomeCatchesUpBeforeTheOnlyGoodCopyMovesAway) {
+TEST(Changes, TheHomeCatchesUpBeforeTheOnlyGoodCopyIsGivenUp) {
   Cluster cluster(1, kTwoShards);
   ASSERT_OK(cluster.start(kLight));
   cluster.machine("west-1").kill();
   cluster.run_for(4s);
-  edit(cluster, [](config::Config& file) { add_node(file, "west", "west-2"); });
+  edit(cluster, [](config::Config& file) { file.standby_copies = 1; });
   auto refusal = [&] { return reload(cluster).error().message; };
   EXPECT_THAT(refusal(), testing::HasSubstr("leaves shard s1 on no standby node"));
   cluster.machine("west-0").kill();

@@ -1,9 +1,9 @@
-// Standby copies that reloads move from node to node, under load and faults.
+// Standby copies that move from node to node, under load and faults.
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "env/whole_file.h"
-#include "node/tests/group.h"
+#include "node/tests/copy_moves.h"
 #include "simulator/expect.h"
 
 namespace tidemark::node {
@@ -22,12 +22,14 @@ class Moving : public testing::TestWithParam<std::uint64_t> {
     ASSERT_OK(group.start_all());
   }
 
-  // The reload is refused if no copy with an image would stay.
-  void try_to_move_homes(int by) {
-    for (auto& [name, shard] : group.file.shards) {
-      shard.home["west"] = fmt::format("west-{}", by++ % kNodes);
+  void move_a_copy_of_each() {
+    const config::Config seated = seated_config(group, "west-0");
+    for (const auto& [name, shard] : seated.shards) {
+      const std::vector<std::string> copies = group.file.copies_of(shard, "west");
+      std::vector<std::string> others = standby;
+      std::erase_if(others, [&](const auto& node) { return std::ranges::count(copies, node) > 0; });
+      ASSERT_OK(move_copy(group, name, random.pick(copies), random.pick(others)));
     }
-    std::ignore = group.reload({.may_remove = true});
   }
 
   void cut_power() {
@@ -76,7 +78,7 @@ TEST_P(Moving, NoCopyLacksAWrite) {
     for (const std::string& node : standby) {
       group.machine(node).timing().disk = random.one_of({0ms, 0ms, 2ms, 10ms, 30ms});
     }
-    try_to_move_homes(round % 2 == 0 ? 0 : random.one_of({1, 1, 2, 3}));
+    move_a_copy_of_each();
     group.world.run_for(random.between(0ms, random.one_of({100ms, 2000ms})));
     if (random.chance(0.5)) cut_power();
     if (random.chance(0.5)) lose_the_link();
@@ -94,13 +96,21 @@ TEST_P(Moving, NoCopyLacksAWrite) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Moving, testing::Values(24, 103));
 
-TEST(MovedCopy, IsNotSaidToEndAnyVolumesProtection) {
+TEST(AddedNode, TakesNoCopy) {
   Group group(1, {.west_nodes = 2});
   ASSERT_OK(group.start_all());
   simulator::add_node(group.file, "west", "west-2");
-  ASSERT_OK(group.reload({.is_dry_run = true}));
-  EXPECT_THAT(group.said, testing::HasSubstr("give up the copy"));
-  EXPECT_THAT(group.said, testing::Not(testing::HasSubstr("no longer served")));
+  ASSERT_OK(group.reload());
+  group.start("west-2");
+  group.world.run_for(3s);
+  EXPECT_EQ(group.host("west-0").node().status({}).shards_size(), 3);
+  EXPECT_EQ(group.host("west-2").node().status({}).shards_size(), 0);
+
+  group.file.shards.at("s0").home["west"] = "west-2";
+  EXPECT_THAT(group.reload({.may_remove = true}).error().message,
+              testing::HasSubstr("run `tidemark move s0 --site west --to west-2` first"));
+  ASSERT_OK(move_copy(group, "s0", "west-0", "west-2"));
+  EXPECT_OK(group.reload());
 }
 
 }  // namespace

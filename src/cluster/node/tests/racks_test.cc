@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "node/tests/group.h"
+#include "node/tests/copy_moves.h"
 #include "simulator/expect.h"
 
 namespace tidemark::node {
@@ -50,12 +50,11 @@ TEST_P(Racks, MirrorsMoveWithNoFailedWriteAndThenOutlastARack) {
   expect_a_failover_to_lose_nothing();
 }
 
-TEST_P(Racks, SecondCopiesMoveOnlyWithConsentAndThenOutlastARack) {
+TEST_P(Racks, SecondCopiesMoveOnlyByOrderAndThenOutlastARack) {
   name_racks("west", "aabb");
-  EXPECT_THAT(reload(false), HasSubstr("--yes"));
-  EXPECT_THAT(group.said, HasSubstr("give up the copy of s0 on west-1"));
-  ASSERT_EQ(reload(), "");
-  group.world.run_for(10s);
+  ASSERT_EQ(reload(false), "");
+  EXPECT_THAT(group.said, HasSubstr("leave both copies of s0 in rack a"));
+  ASSERT_OK(move_copy(group, "s0", "west-1", "west-2"));
   cut_power({"west-0", "west-1"});
   group.world.run_for(1s);
   group.stop_writes();
@@ -66,7 +65,9 @@ TEST_P(Racks, AShardsOnlyGoodCopyIsNotGivenUp) {
   cut_power({"west-0"});
   group.world.run_for(5s);
   name_racks("west", "aabb");
-  EXPECT_THAT(reload(), HasSubstr("leaves shard s0 on no standby node"));
+  EXPECT_EQ(reload(false), "");
+  group.stop_writes();
+  expect_a_failover_to_lose_nothing();
 }
 
 TEST_P(Racks, ASourceNodeThatIsAwayKeepsItsPeers) {
@@ -88,19 +89,14 @@ TEST_P(Racks, NewNodesDoNotTakeThePlaceOfAllPeersOfOneThatIsAway) {
 TEST_P(Racks, NoCopyOfEitherSiteMovesUntilTheRejoin) {
   ASSERT_OK(group.fail_over());
   name_racks("west", "aabb");
-  EXPECT_THAT(reload(), HasSubstr("copy of s0 on west-1, which may be needed until east"));
-  name_racks("west", "abcd");
   name_racks("east", "aabb");
-  EXPECT_THAT(reload(), HasSubstr("copy of s0 on east-1, which may be needed until east"));
-
-  const config::Config edited = group.file;
-  for (auto& [name, node] : group.file.nodes) node.rack.clear();
+  EXPECT_EQ(reload(false), "");
+  const config::Config seated = seated_config(group, "west-0");
+  for (const std::string site : {"east", "west"}) {
+    EXPECT_THAT(seated.copies_of(seated.shards.at("s0"), site),
+                testing::ElementsAre(site + "-0", site + "-1"));
+  }
   ASSERT_OK(group.rejoin_east());
-  group.world.run_for(5s);
-  group.file = edited;
-  name_racks("west", "aabb");
-  EXPECT_EQ(reload(), "");
-  EXPECT_THAT(group.said, HasSubstr("give up the copy of s0 on west-1"));
   EXPECT_OK(group.await_protection("east"));
 }
 
@@ -113,7 +109,11 @@ TEST_P(Racks, AShardIsNotTakenFromAnOwnerThatIsAway) {
   group.stop("west-1");
   group.world.run_for(5s);
   name_racks("west", "aabb");
-  EXPECT_THAT(reload(), HasSubstr("take shard s0 from west-1"));
+  EXPECT_THAT(reload(), HasSubstr("west-1 is away"));
+  group.start("west-1");
+  group.world.run_for(5s);
+  EXPECT_EQ(reload(), "");
+  EXPECT_OK(group.open("west", "s0.log"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, Racks, testing::Values(1, 2, 3));

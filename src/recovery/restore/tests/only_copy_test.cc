@@ -30,7 +30,7 @@ TEST_P(OnlyCopy, MovesOnlyWhileItsOwnerServes) {
   cluster.edit(file);
   auto desk = cluster.desk();
   const Status reloaded = cluster.hosts().reload(desk);
-  if (owner == Owner::kServes) {
+  if (owner == Owner::kServes || adds_a_node) {  // A new node takes no copy.
     EXPECT_OK(reloaded);
   } else {
     ASSERT_FALSE(reloaded);
