@@ -6,16 +6,14 @@ namespace tidemark::simulator {
 
 void Seating::expect(const config::Config& before, const wire::Epoch& epoch, config::Config& file) {
   version_.Clear();
-  of_edition_ =
-      has_a_config_ ? group::keep_copies(before, rosters_, epoch, file).SerializeAsString() : "";
+  of_edition_ = group::keep_copies(before, rosters_, epoch, file).SerializeAsString();
   seat(file);
 }
 
 void Seating::hear(const group::ConfigKeeper& keeper, bool is_on_the_file, config::Config& file) {
   const group::Edition& edition = keeper.edition();
-  has_a_config_ |= group::is_accepted(edition.version());
   bool has_changed = false;
-  if (is_on_the_file && std::is_gt(group::compare(edition.version(), version_))) {
+  if (is_on_the_file && std::is_gteq(group::compare(edition.version(), version_))) {
     version_ = edition.version();
     has_changed = std::exchange(of_edition_, edition.rosters()) != edition.rosters();
   }

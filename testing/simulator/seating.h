@@ -25,7 +25,6 @@ class Seating {
 
   group::proto::Version version_;  // Of the latest edition of the operator's last file.
   Bytes of_edition_;
-  bool has_a_config_ = false;
   group::Rosters rosters_;
   std::map<std::pair<std::string, std::string>, std::set<std::string>> holders_;
   std::set<Bytes> done_;  // The warrants of the moves that were.

@@ -22,8 +22,8 @@ Bytes with_checksum(const Bytes& content) {
 
 }  // namespace
 
-RosterBook::RosterBook(env::Env env, const std::string& data_dir, Events events)
-    : env_(env), data_dir_(data_dir), events_(std::move(events)) {}
+RosterBook::RosterBook(env::Env env, const config::Node& node, Events events)
+    : env_(env), node_(node), events_(std::move(events)) {}
 
 Result<Rosters> RosterBook::read(env::Disk& disk, const std::string& data_dir) {
   const auto file = env::read_file(disk, path_in(data_dir), kMaxFileBytes);
@@ -40,7 +40,7 @@ Result<Rosters> RosterBook::read(env::Disk& disk, const std::string& data_dir) {
 }
 
 Status RosterBook::load() {
-  const auto stored = read(env_.disk, data_dir_);
+  const auto stored = read(env_.disk, node_.data_dir);
   if (!stored && stored.error().code == EBADMSG) {
     env_.log.warn("{}", stored.error().message);
     return {};
@@ -71,6 +71,15 @@ void RosterBook::follow(Rosters rosters) {
   checksum_ = checksum_of(news_);
 }
 
+// A copy must be able to leave a full disk.
+Rosters RosterBook::of_others(const Rosters& rosters) const {
+  Rosters raised = followed_;
+  for (const Roster& roster : rosters.all()) {
+    if (std::ranges::count(members_of(roster), node_.name) == 0) raise(raised, roster);
+  }
+  return raised;
+}
+
 void RosterBook::learn(const Rosters& rosters) {
   if (!raise_by_signed(env_.network, latest_, beyond_the_edition(rosters))) return;
   is_stored_ = false;
@@ -84,7 +93,7 @@ void RosterBook::store() {
   if (!worker_) worker_ = env_.loop.worker("rosters", env::Priority::kBackground);
   worker_->compute(
       [this, content = with_checksum(latest_.SerializeAsString())] {
-        return env::replace_file(env_.disk, path_in(data_dir_), content);
+        return env::replace_file(env_.disk, path_in(node_.data_dir), content);
       },
       [this, rosters = latest_](const Status& stored) mutable {
         is_storing_ = false;
@@ -92,9 +101,7 @@ void RosterBook::store() {
           env_.log.error("cannot store the rosters: {}", stored.error().message);
         }
         stored ? store() : void(is_stored_ = false);
-        // A copy must be able to leave a standby's full disk.
-        if (!stored && events_.is_source()) return;
-        follow(std::move(rosters));
+        follow(stored || !events_.is_source() ? std::move(rosters) : of_others(rosters));
         events_.on_change();
       });
 }

@@ -1,8 +1,8 @@
 // The latest rosters of both sites that a node has heard of, in its file "rosters". Loop thread
 // only.
 //
-// Invariant: a node of the source site follows a roster only once its disk holds it. So an owner
-// that restarts never goes back to voters that it has left.
+// Invariant: a node of the source site follows a roster that makes it a member only once its disk
+// holds that. So an owner that restarts never goes back to voters that it has left.
 #pragma once
 
 #include "env/env.h"
@@ -17,7 +17,7 @@ class RosterBook {
     std::function<bool()> is_source;
   };
 
-  RosterBook(env::Env env, const std::string& data_dir, Events events);
+  RosterBook(env::Env env, const config::Node& node, Events events);
 
   // These block. An absent file has no rosters, and a damaged one gives code EBADMSG.
   static Result<Rosters> read(env::Disk& disk, const std::string& data_dir);
@@ -34,10 +34,11 @@ class RosterBook {
 
  private:
   void follow(Rosters rosters);
+  Rosters of_others(const Rosters& rosters) const;  // Raises the followed ones by those.
   Rosters beyond_the_edition(const Rosters& rosters) const;
 
   env::Env env_;
-  std::string data_dir_;
+  config::Node node_;
   Events events_;
   Rosters of_edition_;
   Rosters latest_;

@@ -66,10 +66,7 @@ Nodes choose_members(const config::Config& config, const config::Shard& shard,
 config::Seats seats_by(const config::Config& config, const config::Shard& shard,
                        const Roster& roster) {
   const Nodes before(roster.members().begin(), roster.members().end());
-  Nodes members = before;
-  if (roster.stage() == Roster::SWITCHED || roster.stage() == Roster::DONE) {
-    std::ranges::replace(members, roster.leaver(), roster.joiner());
-  }
+  const Nodes members = members_of(roster);
   const std::string extra = roster.stage() == Roster::FILLING    ? roster.joiner()
                             : roster.stage() == Roster::SWITCHED ? roster.leaver()
                                                                  : "";
@@ -113,6 +110,14 @@ Roster kept_roster(const config::Config& running, const config::Config& next,
 
 std::uint64_t version_of(const Roster& roster) {
   return roster.serial() * kStages + static_cast<std::uint64_t>(roster.stage());
+}
+
+std::vector<std::string> members_of(const Roster& roster) {
+  Nodes members(roster.members().begin(), roster.members().end());
+  if (roster.stage() == Roster::SWITCHED || roster.stage() == Roster::DONE) {
+    std::ranges::replace(members, roster.leaver(), roster.joiner());
+  }
+  return members;
 }
 
 // An etcd that went back can give one serial twice. Either may win, but all must pick the same.

@@ -17,6 +17,7 @@ inline constexpr const char* kRostersKey = "rosters";
 inline constexpr std::uint32_t kRostersFormat = 1;
 
 std::uint64_t version_of(const Roster& roster);  // As in config::Seats.
+std::vector<std::string> members_of(const Roster& roster);  // At its stage.
 bool outranks(const Roster& a, const Roster& b);
 const Roster* find_roster(const Rosters& rosters, const std::string& site,
                           const std::string& shard);  // Or null.

@@ -114,13 +114,12 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   if (!node_ || node_->is_stopping()) return fail("it is stopping");
   auto change = config::find_change(document_, next);
   TRY(change);
-  if (group::is_accepted(keeper_.edition().version())) {
-    const group::Rosters& known = keeper_.rosters().all();
-    group::seat(next.config,
-                group::keep_copies(config_, known, node_->record().epoch(), next.config));
-    group::seat(next.config, known);
-    TRY(check_homes(config_, next.config));
-  }
+  const group::Rosters& known = keeper_.rosters().all();
+  group::seat(next.config,
+              group::keep_copies(config_, known, node_->record().epoch(), next.config));
+  group::seat(next.config, known);
+  // Until the group has a config, this node's file may be the wrong one.
+  if (group::is_accepted(keeper_.edition().version())) TRY(check_homes(config_, next.config));
   for (const auto& [other, unused] : config_.nodes) {
     if (next.config.nodes.contains(other)) continue;
     if (other == name() || node_->membership()->knows_to_be_running(other)) {

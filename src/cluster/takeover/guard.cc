@@ -501,7 +501,8 @@ mirror::Links Guard::wanted_links() {
 bool Guard::is_key_outdated() const {
   if (key_.value().won().SerializeAsString() != won_.SerializeAsString()) return true;
   if (registered_.empty()) return false;
-  const auto wanted = next_heir_terms(events_.heir_terms(), key_.value(), has_title_ && has_lease(false));
+  const auto wanted =
+      next_heir_terms(events_.heir_terms(), key_.value(), has_title_ && has_lease(false));
   return key_.entry().revision == doubted_at_ ||
          key_.value().heir_terms().SerializeAsString() != wanted.SerializeAsString();
 }
@@ -617,8 +618,10 @@ void Guard::write(mirror::ShardKey::State state, mirror::Links links, Lsn end) {
     if (auto heir_terms = events_.heir_terms(); !heir_terms.heir().empty()) {
       // One that seals itself has only just stopped answering.
       auto is_leased = [now = env_.clock.boot()](auto& link) { return now < link->leased_until(); };
-      const bool is_sure = state == mirror::ShardKey::SEALED ? is_granted(is_leased) : has_lease(false);
-      *next.mutable_heir_terms() = next_heir_terms(std::move(heir_terms), key_.value(), has_title_ && is_sure);
+      const bool is_sure =
+          state == mirror::ShardKey::SEALED ? is_granted(is_leased) : has_lease(false);
+      *next.mutable_heir_terms() =
+          next_heir_terms(std::move(heir_terms), key_.value(), has_title_ && is_sure);
     }
   }
   if (state == mirror::ShardKey::SEALED && next.has_heir_terms()) next.set_cause(cause_);

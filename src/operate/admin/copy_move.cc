@@ -16,7 +16,7 @@ using group::Rosters;
 
 constexpr Nanos kPollInterval = 200ms;
 constexpr Nanos kTellInterval = 2s;
-constexpr Nanos kPatience = 2min;  // While nothing changes.
+constexpr Nanos kPatience = 2min;  // With one obstacle, while nothing is copied.
 constexpr group::Lines::Patience kAnswerPatience{.in_all = 1s};
 
 class Errand {
@@ -172,11 +172,8 @@ class Errand {
       const status::Answers answers = desk_.ask(site_);
       TRY(exchange_rosters());
       for (status::MoveProgress& now : status::moves_in(config_, site_, answers)) {
-        const bool is_still_copying =
-            now.is_copying && now.copied_bytes != last[now.shard].copied_bytes;
-        if (is_still_copying || now.waits_for != last[now.shard].waits_for) {
+        if (now.is_copying || now.waits_for != last[now.shard].waits_for)
           deadline = desk_.now() + kPatience;
-        }
         last[now.shard] = std::move(now);
       }
       std::string line;

@@ -25,7 +25,7 @@ Status check_copies_can_move(const config::Config& config, const std::string& si
                              const status::Answers& answers);
 
 // These use the etcd of the desk, which must be the site's. The seats of `config` follow.
-// A node is filled from one place at a time. It gives up only once nothing has changed for a while.
+// A node is filled from one place at a time. It watches for as long as copies are being made.
 Status move_copies(Desk& desk, config::Config& config, const std::string& site,
                    std::vector<CopyMove>& moves, const OnStep& on_step);
 // Fails for a move whose joiner has become a member.

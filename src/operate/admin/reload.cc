@@ -208,7 +208,7 @@ class Reload {
     return {};
   }
 
-  // Before the group's first config, the order of nodes in the file says where copies lie.
+  // If the group has no config and its files differ, this file says where the copies lie.
   Status keep_copies() {
     group::Rosters known;
     group::raise_by_replies(desk_.env().network, known, held_);
@@ -246,7 +246,14 @@ class Reload {
     for (const auto& [node, reply] : held_) {
       if (site_of(node) == source_) consider(reply.edition());
     }
-    return best;
+    if (best || held_.empty()) return best;
+    const group::proto::Reply& first = held_.begin()->second;
+    auto is_alike = [&](const auto& one) {
+      return one.second.fingerprint() == first.fingerprint();
+    };
+    return std::ranges::all_of(held_, is_alike) && !first.edition().text().empty()
+               ? std::optional(first.edition())
+               : std::nullopt;
   }
 
   // Any node's key could have put it in etcd, and one node can claim anything.

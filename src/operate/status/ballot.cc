@@ -88,6 +88,13 @@ Ballot::Turnout Ballot::turnout() const {
       is_covered |= counts;
       is_whole &= counts;
     }
+    // While a copy moves, the one that leaves may be the last to hold the cut.
+    if (const config::Seats& seats = config::seats_of(shard, site_);
+        !seats.former.empty() && !is_excused(seats.extra)) {
+      if (!has_granted(seats.extra)) absent.insert(seats.extra);
+      is_covered |= has_granted_in_step(seats.extra, name);
+      is_whole &= has_granted(seats.extra);
+    }
     if (!is_covered) uncovered.push_back(name);
     has_whole_shard |= is_whole;
   }

@@ -12,7 +12,7 @@ struct MoveProgress {
   std::uint64_t copied_bytes = 0;  // What the joiner has taken, with the writes since it began.
   std::uint64_t most_bytes = 0;    // The size of the volumes.
   std::string waits_for;
-  bool is_copying = false;  // It needs only time, as long as `copied_bytes` rises.
+  bool is_copying = false;  // The joiner and a copy that can fill it are at work.
 
   std::string describe() const;
 };

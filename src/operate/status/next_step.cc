@@ -85,11 +85,11 @@ std::string lacking_snapshot(const Voice& heir, const SnapshotNames& snapshots) 
 }
 
 // Points are regained from the newest back, and two sound copies may differ in a turn's first.
-std::string lacking_points(const Voice& joiner, const Voice& other, Nanos slack) {
+std::string lacking_points(const Voice& joiner, const Voice& other, Nanos window, Nanos slack) {
   const History& own = joiner.copy->history();
   const History& theirs = other.copy->history();
   const bool are_both_cramped = !own.problem().empty() && !theirs.problem().empty();
-  if (!theirs.has_oldest_point_unix_ms() || are_both_cramped ||
+  if (!theirs.has_oldest_point_unix_ms() || are_both_cramped || Nanos{own.reach_ns()} >= window ||
       (own.has_oldest_point_unix_ms() &&
        own.oldest_point_unix_ms() * 1ms <= theirs.oldest_point_unix_ms() * 1ms + slack)) {
     return "";
@@ -127,6 +127,10 @@ class Judge {
   }
 
   const Voice& joiner() const { return joiner_; }
+  bool is_copying() const {
+    return is_filling() && joiner_.objection.empty() && leaver_in_use().empty() &&
+           (stayer_.objection.empty() || leaver_.is_in_step);
+  }
 
  private:
   Voice hear(const std::string& node, const Answers& answers) const {
@@ -187,8 +191,8 @@ class Judge {
         backlog,
         lacking_snapshot(joiner_, snapshots_of(stayer_)),
         lacking_snapshot(joiner_, snapshots_of(leaver_)),
-        lacking_points(joiner_, stayer_, 0ns),
-        lacking_points(joiner_, leaver_, 2 * config_.history.interval),
+        lacking_points(joiner_, stayer_, config_.history.window, 0ns),
+        lacking_points(joiner_, leaver_, config_.history.window, 2 * config_.history.interval),
         leaver_.is_silent() || leaver_.copy->blocks().bad() != 0 ? "" : doubted_blocks(joiner_),
         leaver_in_use()};
     const auto first = std::ranges::find_if_not(obstacles, &std::string::empty);
@@ -203,8 +207,10 @@ class Judge {
     const admin::proto::Fitness& fitness = leaver_.node->fitness();
     if (fitness.has_drill()) return fmt::format("a drill runs on {}", leaver_.name);
     for (const auto& [name, clients] : fitness.clients()) {
-      const std::string volume = name.substr(0, name.find('@'));
-      if (std::ranges::count(shard_.volumes, volume, &config::Volume::name) == 0) continue;
+      // Of a snapshot. The volume's own export is dead there.
+      const std::string volume = name.substr(name.find('/') + 1);
+      if (volume == name || std::ranges::count(shard_.volumes, volume, &config::Volume::name) == 0)
+        continue;
       return fmt::format("a client has {} open on {}", name, leaver_.name);
     }
     return "";
@@ -290,7 +296,7 @@ std::vector<MoveProgress> moves_in(const config::Config& config, const std::stri
     move.copied_bytes = judge.joiner().copy->journaled_bytes();
     for (const config::Volume& volume : shard.volumes) move.most_bytes += volume.size;
     move.waits_for = judge.step().reason;
-    move.is_copying = roster->stage() == Roster::FILLING;
+    move.is_copying = judge.is_copying();
   }
   return moves;
 }

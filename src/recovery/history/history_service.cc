@@ -141,7 +141,12 @@ Status HistoryService::load(Findings findings) {
                                    watch_soon();  // It is asked again and again.
                                    return free_bytes_ != UINT64_MAX && free_bytes_ > spare_bytes;
                                  },
-                                 spare_bytes};
+                                 spare_bytes,
+                                 [this] {
+                                   const std::string& site = config_.nodes.at(node_).site;
+                                   return config::seats_of(config_.shards.at(shard_), site).extra ==
+                                          node_;
+                                 }};
   leveller_ = std::make_unique<ShelfLeveller>(env_, *past_, *shelf_, *cleaner_, copy);
   point_leveller_ = std::make_unique<PointLeveller>(
       env_, *past_, *window_, *cleaner_, copy,

@@ -57,6 +57,10 @@ Status HistoryService::obey(wire::CallerId id, const proto::Request& request, By
     bookmark_ends_at_ = env_.clock.boot() + kBookmarkLife;
     bookmarked_layout_ = layout_().SerializeAsString();
   }
+  auto is_fellow = [this](const std::string& node) {
+    const std::string& site = config_.nodes.at(node_).site;
+    return node == partner() || node == config::seats_of(config_.shards.at(shard_), site).extra;
+  };
   proto::Reply answer;
   if (request.order_case() == proto::Request::ORDER_NOT_SET) {
     Bytes members;
@@ -66,8 +70,8 @@ Status HistoryService::obey(wire::CallerId id, const proto::Request& request, By
       if (before == members) point.clear_members();
       *answer.mutable_state()->add_points() = std::move(point);
     }
-  } else if (!service_.peer(id).is_operator && !((reads_the_past || request.has_note_drill()) &&
-                                                 service_.peer(id).name == partner())) {
+  } else if (!service_.peer(id).is_operator &&
+             !((reads_the_past || request.has_note_drill()) && is_fellow(service_.peer(id).name))) {
     return fail("only an operator's certificate may give orders");
   } else if (request.has_pin()) {
     return pin(id, request.pin(), request.is_pledge());

@@ -23,7 +23,7 @@ ShelfLeveller::ShelfLeveller(env::Env env, Past& past, Shelf& shelf, env::Worker
       worker_(worker),
       copy_(std::move(copy)),
       timer_(env.loop.timer([this] { look(); })) {
-  if (shelf_.has_news()) look_soon();
+  if (shelf_.has_news() || copy_.is_joining()) look_soon();
 }
 
 void ShelfLeveller::look_soon() {
@@ -50,7 +50,8 @@ void ShelfLeveller::look() {
                  safe_at_ = now;
                  take_in(answer->reply);
                }
-               shelf_.has_news() || !wanted_.empty() ? timer_->set(kInterval) : line_.reset();
+               shelf_.has_news() || !wanted_.empty() || copy_.is_joining() ? timer_->set(kInterval)
+                                                                           : line_.reset();
              });
 }
 

@@ -23,6 +23,8 @@ class ShelfLeveller {
     std::function<std::shared_ptr<Snapshot>(const undo::Held&, proto::Point)> make_view;
     std::function<bool()> has_room;
     std::uint64_t spare_bytes = 0;  // It leaves so much of the disk free.
+    // It is moving here, so the other copy does not ask it.
+    std::function<bool()> is_joining = [] { return false; };
   };
 
   ShelfLeveller(env::Env env, Past& past, Shelf& shelf, env::Worker& worker, Copy copy);

@@ -26,34 +26,45 @@ class Rig : public HandoverRig {
       : HandoverRig(seed, shape) {}
 
   using Planner = std::function<Result<admin::MovePlan>(admin::Desk&)>;
-  Status run(const std::string& site, const Planner& planner, const admin::Desk::Await& waiter) {
+  // The command is killed if it outlasts `until`.
+  Status run(
+      const std::string& site, const Planner& planner,
+      const std::function<bool()>& until = [] { return false; }) {
     hosts().follow_rosters();
     const config::Config held = config();
-    admin::Desk desk(console(site).env(), held, waiter, [](const std::string&) {});
-    auto plan = planner(desk);
-    TRY(plan);
-    TRY(carry_out(desk, *plan, {[](const std::string&) {}, [](auto&...) { return Status{}; }}));
+    Status outcome;
+    std::string last_step;
+    const simulator::Errand errand(world(), [&](simulator::Errand& own) {
+      admin::Desk desk(
+          console(site).env(), held, [&own](const auto& begin) { own.await(begin); },
+          [](const std::string&) {});
+      auto plan = planner(desk);
+      outcome = !plan ? std::unexpected(plan.error())
+                      : carry_out(desk, *plan,
+                                  {[&](const std::string& step) { last_step = step; },
+                                   [](auto&...) { return Status{}; }});
+    });
+    const Status ended = await("the command", [&] { return errand.is_done() || until(); }, 90s);
+    if (!ended) return fail("{}\n{}", ended.error().message, last_step);
     hosts().follow_rosters();
-    return oracle().verdict();
+    return outcome;
   }
   Status move(const admin::MoveWish& wish, const std::string& site) {
-    return run(site, [&](admin::Desk& desk) { return plan_move(desk, site, wish); }, simulator::await_in(world()));
+    return run(site, [&](admin::Desk& desk) { return plan_move(desk, site, wish); });
   }
   Status move_copy(const std::string& from, const std::string& to) {
     return move({.names = {"s0"}, .to = to, .from = from}, machine(to).site());
   }
   Status drain(const std::string& site, const std::set<std::string>& nodes) {
-    return run(site, [&](admin::Desk& desk) { return plan_drain(desk, site, nodes); }, simulator::await_in(world()));
+    return run(site, [&](admin::Desk& desk) { return plan_drain(desk, site, nodes); });
   }
   // The command is killed as soon as the nodes have its order.
   Status order_copy(const std::string& from, const std::string& to) {
     const std::string site = machine(to).site();
-    const simulator::Errand errand(world(), [&](simulator::Errand& own) {
-      const admin::MoveWish wish{.names = {"s0"}, .to = to, .from = from};
-      std::ignore = run(site, [&](admin::Desk& desk) { return plan_move(desk, site, wish); },
-                        [&own](const auto& begin) { own.await(begin); });
-    });
-    return await("the order", [&] { return seats(site).extra == to; });
+    const admin::MoveWish wish{.names = {"s0"}, .to = to, .from = from};
+    return run(
+        site, [&](admin::Desk& desk) { return plan_move(desk, site, wish); },
+        [&] { return seats(site).extra == to; });
   }
 
   config::Seats seats(const std::string& site) {
@@ -109,7 +120,7 @@ TEST(CopyMove, AShardGoesToAnyNodeAndItsOldLocalCopyIsDeleted) {
     ASSERT_OK(rig.move({.names = {"s0"}, .to = to}, "east"));
     EXPECT_TRUE(rig.serves(to));
     EXPECT_THAT(rig.copies("east"), ElementsAre("east-0", to));
-    EXPECT_EQ(rig.oracle().ownership().changes_of_owner(), 1);
+    EXPECT_EQ(rig.key().owner().number(), 1);
     EXPECT_OK(rig.await_deletion("east-1"));
     EXPECT_OK(rig.settle());
   }
@@ -168,6 +179,7 @@ TEST(CopyMove, SnapshotsAndPointsGoAlongInBothSites) {
   for (const char* node : {"west-0", "west-1"}) ASSERT_OK(rig.await_deletion(node));
 
   ASSERT_OK(rig.switch_over("west"));
+  rig.oracle().expect_handover(true);
   ASSERT_OK(rig.await_movable());
   ASSERT_OK(rig.drain("west", {"west-2", "west-3"}));
   for (const char* node : {"west-0", "west-1"}) EXPECT_EQ(rig.history_on(node).snapshots_size(), 1);
@@ -322,7 +334,7 @@ TEST(CopyMove, OneToADiskWithNoRoomIsUndone) {
     const Status moved = rig.move_copy(site + "-1", site + "-3");
     ASSERT_FALSE(moved);
     EXPECT_THAT(moved.error().message, HasSubstr("has no room"));
-    EXPECT_OK(rig.await_deletion(site + "-3"));
+    EXPECT_OK(rig.await_deletion(site + "-3")) << rig.why_it_stays(site + "-3");
     EXPECT_OK(rig.settle());
   }
 }

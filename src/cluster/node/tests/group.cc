@@ -7,6 +7,7 @@
 #include "admin/promotion.h"
 #include "admin/switchover.h"
 #include "base/check.h"
+#include "node/tests/copy_moves.h"
 #include "simulator/cluster.h"
 #include "status/orders.h"
 #include "wire/warrant.h"
@@ -142,8 +143,12 @@ Status Group::fail_over() {
     if (name.starts_with("east")) world.machine(name).kill();
   }
   std::optional<Result<wire::Epoch>> outcome;
+  auto runs = [](const auto& one) { return one.second.host && one.second.host->has_node(); };
+  const auto survivor = std::ranges::find_if(machines_, runs);
+  const config::Config held =
+      survivor == machines_.end() ? file : seated_config(*this, survivor->first);
   const admin::Promotion promotion(
-      console_.env(), file, {.site = "west"},
+      console_.env(), held, {.site = "west"},
       {[](const auto&) { return true; },
        [&](Result<wire::Epoch> epoch) { outcome = std::move(epoch); }});
   if (!world.run_until([&] { return outcome.has_value(); })) return fail("the promotion hangs");

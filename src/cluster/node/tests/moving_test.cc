@@ -109,7 +109,9 @@ TEST(AddedNode, TakesNoCopy) {
   group.file.shards.at("s0").home["west"] = "west-2";
   EXPECT_THAT(group.reload({.may_remove = true}).error().message,
               testing::HasSubstr("run `tidemark move s0 --site west --to west-2` first"));
+  group.file.shards.at("s0").home["west"] = "west-0";
   ASSERT_OK(move_copy(group, "s0", "west-0", "west-2"));
+  group.file.shards.at("s0").home["west"] = "west-2";
   EXPECT_OK(group.reload());
 }
 
