@@ -27,7 +27,7 @@ ConfigKeeper::ConfigKeeper(env::Env env, Seat seat, Follower& follower)
       seat_(std::move(seat)),
       follower_(follower),
       rosters_(
-          std::make_shared<RosterBook>(env, seat_.self().data_dir,
+          std::make_shared<RosterBook>(env, seat_.self(),
                                        RosterBook::Events{[this] { follower_.follow_rosters(); },
                                                           [this] { return is_source(); }})),
       timer_(env.loop.timer([this] {

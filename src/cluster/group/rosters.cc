@@ -180,8 +180,14 @@ bool raise_by_signed(env::Network& network, Rosters& rosters, const Rosters& new
 }
 
 void raise_by_replies(env::Network& network, Rosters& rosters, const Replies& replies) {
+  std::map<Bytes, std::size_t> holders;
   for (const auto& [node, reply] : replies) {
-    raise_by_signed(network, rosters, unpack_rosters(reply.rosters()));
+    const Rosters theirs = unpack_rosters(reply.rosters());
+    if (++holders[reply.rosters()] != std::min<std::size_t>(2, replies.size())) {
+      raise_by_signed(network, rosters, theirs);
+      continue;
+    }
+    for (const Roster& roster : theirs.all()) raise(rosters, roster);
   }
 }
 

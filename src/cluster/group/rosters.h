@@ -16,7 +16,7 @@ using proto::Rosters;
 inline constexpr const char* kRostersKey = "rosters";
 inline constexpr std::uint32_t kRostersFormat = 1;
 
-std::uint64_t version_of(const Roster& roster);  // As in config::Seats.
+std::uint64_t version_of(const Roster& roster);             // As in config::Seats.
 std::vector<std::string> members_of(const Roster& roster);  // At its stage.
 bool outranks(const Roster& a, const Roster& b);
 const Roster* find_roster(const Rosters& rosters, const std::string& site,
@@ -28,6 +28,8 @@ Status add_warrant(env::Network& network, Roster& roster);
 Status check_warrant(env::Network& network, const Roster& roster);
 // Raises `rosters` by those of `news` that an operator has signed.
 bool raise_by_signed(env::Network& network, Rosters& rosters, const Rosters& news);
+// For a command. What two nodes agree on needs no signature, as the authority may have been
+// replaced.
 void raise_by_replies(env::Network& network, Rosters& rosters, const Replies& replies);
 Rosters unpack_rosters(const Bytes& bytes);  // None if they cannot be parsed.
 

@@ -27,6 +27,18 @@ Result<std::vector<std::string>> list_if_there(env::Disk& disk, const std::strin
   return !names && names.error().code == ENOENT ? std::vector<std::string>{} : names;
 }
 
+// From its first step on, the folder is no copy.
+Status take_away(env::Disk& disk, const config::Node& self, const std::string& shard) {
+  const std::string folder = ShardDisk::folder_of(self, shard);
+  Status moved = disk.make_folders(bin_of(self));
+  if (moved) moved = disk.rename(folder, bin_of(self) + "/" + shard);
+  if (moved) return disk.sync_folder(bin_of(self));
+  if (moved.error().code != ENOSPC) return moved;
+  TRY(disk.remove(folder + "/superblock"));
+  TRY(disk.sync_folder(folder));
+  return disk.remove(folder);
+}
+
 }  // namespace
 
 Strays::Strays(env::Env env, const config::Config& config, const config::Node& self,
@@ -181,11 +193,7 @@ void Strays::drop(std::vector<std::string> shards) {
   is_dropping_ = true;
   worker_->compute(
       [&disk = env_.disk, self = self_, shards]() -> Status {
-        TRY(disk.make_folders(bin_of(self)));
-        for (const std::string& shard : shards) {
-          TRY(disk.rename(ShardDisk::folder_of(self, shard), bin_of(self) + "/" + shard));
-        }
-        TRY(disk.sync_folder(bin_of(self)));
+        for (const std::string& shard : shards) TRY(take_away(disk, self, shard));
         return disk.sync_folder(self.data_dir + "/shards");
       },
       [this, shards](const Status& dropped) {

@@ -5,6 +5,7 @@
 #include "cli/output.h"
 #include "cli/reader.h"
 #include "config/change.h"
+#include "group/roster_book.h"
 #include "os/disk.h"
 #include "setup/doctor.h"
 #include "setup/service.h"
@@ -34,7 +35,10 @@ Result<config::Document> find_group_config(const Invocation& invocation,
   os::Disk disk;
   const auto stored = group::load_edition(disk, node->second.data_dir);
   TRY(stored);
-  return group::open_edition(*stored, parse);
+  auto document = group::open_edition(*stored, parse);
+  const auto rosters = group::RosterBook::read(disk, node->second.data_dir);
+  if (document && rosters) group::seat(document->config, *rosters);
+  return document;
 }
 
 // A reload leaves the hosts' files as they are, so the file may be far from what the nodes run on.
