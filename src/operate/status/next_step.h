@@ -5,7 +5,7 @@
 //   FILLING  | the joiner has the past, and is current           | holds the committed cut
 //   SWITCHED | nothing can rest on the leaver: no key names it   | the members hold all it offered
 //
-// A move is undone if the leaver has come to own the shard, or if the joiner has no room.
+// A move is undone if the leaver has come to own the shard, or if the joiner has no room or stops.
 #pragma once
 
 #include "group/rosters.h"

@@ -191,7 +191,7 @@ TEST(Changes, TheHomeCatchesUpBeforeTheOnlyGoodCopyIsGivenUp) {
   auto refusal = [&] { return reload(cluster).error().message; };
   EXPECT_THAT(refusal(), testing::HasSubstr("leaves shard s1 on no standby node"));
   cluster.machine("west-0").kill();
-  EXPECT_THAT(refusal(), testing::HasSubstr("leaves shard s1 on no standby node"));
+  EXPECT_THAT(refusal(), testing::HasSubstr("leaves shard s0 on no standby node"));
   cluster.hosts().start_the_dead();
   cluster.run_for(4s);
   EXPECT_OK(reload(cluster));
