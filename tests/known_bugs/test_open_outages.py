@@ -3,11 +3,6 @@
 from expected import check_scenario, shows
 
 
-@shows("N113: a failover can put a database's two shards on two hosts.")
-def test_a_failover_keeps_a_database_on_one_host() -> None:
-    check_scenario("AFailoverKeepsADatabaseOnOneHost")
-
-
 @shows("K45: the restore of a detached shard waits 30 s for a cut that cannot come.")
 def test_the_restore_of_a_detached_shard_awaits_no_cut() -> None:
     check_scenario("TheRestoreOfADetachedShardAwaitsNoCut")
