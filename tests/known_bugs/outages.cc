@@ -1,8 +1,6 @@
 // Open bugs that keep a database down, or a command waiting. See test_open_outages.py.
 #include "admin/detachment.h"
 #include "fake/strand.h"
-#include "group/edition.h"
-#include "group/placement.h"
 #include "restore/restoration.h"
 #include "simulator/tests/scenario.h"
 #include "wire/members.h"

@@ -486,8 +486,8 @@ void Receiving::on_room(std::uint64_t free_bytes) {
 }
 
 bool Receiving::lacks_room_to_fill() const {
-  return replica_->is_cramped() && replica_->inbox().newest().round() != 0 && !takes_cuts() &&
-         rule_holds("a-local-copy-leaves-room");
+  return replica_->is_cramped() && replica_->inbox().newest().round() != 0 &&
+         (!takes_cuts() || copy_.is_extra()) && rule_holds("a-local-copy-leaves-room");
 }
 
 void Receiving::note_whole_volumes(const HeldCut& image) {

@@ -60,6 +60,7 @@ mirror::proto::HeirTerms next_heir_terms(mirror::proto::HeirTerms wanted,
       rule_holds("only-an-owner-that-answers-names-a-new-heir")) {
     wanted.set_bar(kBarUntilClaimed);
     wanted.clear_bar_ends_with_rejoin();
+    wanted.clear_bar_is_inherited();
   }
   return wanted;
 }

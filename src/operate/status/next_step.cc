@@ -186,7 +186,8 @@ class Judge {
         code_named(joiner_.copy->problem_code()) == Code::kDiskFull) {
       return {Roster::UNDONE, fmt::format("the disk of {} has no room for it", joiner_.name), true};
     }
-    if (joiner_.copy->phase() == ShardStatus::STOPPED) return {Roster::UNDONE, joiner_.objection, true};
+    if (joiner_.copy->phase() == ShardStatus::STOPPED)
+      return {Roster::UNDONE, joiner_.objection, true};
     const std::array obstacles{
         joiner_.objection,
         backlog,

@@ -47,7 +47,9 @@ takeover::Group group_of(const config::Config& config, const std::string& site,
     group.shards[name] = {terms_of(shard, epoch), interim.standby_of(shard), placement.peers(),
                           placement.lasting_copy(), placement.owner()};
     if (config.source_copies > 1) group.shards[name].third_voter = placement.third_voter();
-    group.shards[name].extra_copy = config::seats_of(shard, site).extra;
+    const std::string& extra = config::seats_of(shard, site).extra;
+    if (!interim.feeds_second_copies() && extra != placement.owner())
+      group.shards[name].extra_copy = extra;
     group.shards[name].terms.kin = group::shared_volumes_of(config, shard);
     if (config.source_copies > 1 && rule_holds("companions-move-together")) {
       group.shards[name].companions = group::companions_of(config, epoch, shard);
