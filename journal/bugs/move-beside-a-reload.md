@@ -19,3 +19,5 @@ A reload that changes racks is refused while a host is known to be away. But if 
 `AHostThatDiesWithinAReloadThatMovesItsCopyIsHandedOver`. Holding the handover back would not help, as the new copy is empty. The old one would have to stay until the new one is current.
 
 **Test.** `HandoverFaults.AnOrderAndAReloadThatMovesTheCopyExcludeEachOther`.
+
+**Since [rosters](../decisions/rosters.md), a reload moves no copy.** That ended what was left of this. `src/cluster/node/tests/copy_move_test.cc` has its test.

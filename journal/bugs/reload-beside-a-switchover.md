@@ -19,3 +19,5 @@ It only gives up as before if the standby, or a node of the source, has fallen s
 |---|---|
 | Compare the sites' configs before the swap | It only narrows the gap, and a hung standby node would hold the check while writes are stopped. |
 | A node takes no config while commits are frozen for a promotion | Likely right, but it touches every failover, and a config that is being stored needs a rule too. Not built. |
+
+**Since [rosters](../decisions/rosters.md), a reload moves no copy.** That ended what was left of this. `src/cluster/node/tests/copy_move_test.cc` has its test.
