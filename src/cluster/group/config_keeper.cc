@@ -299,7 +299,10 @@ void ConfigKeeper::on_request(wire::CallerId caller, const proto::Request& reque
   } else if (is_order && !callers_->peer(caller).is_operator) {
     reply.set_objection("only an operator's certificate may give orders");
   } else if (!request.rosters().empty()) {
-    rosters_->learn(unpack_rosters(request.rosters()));
+    // Their stages are not signed.
+    if (callers_->peer(caller).guest == env::Peer::Guest::kNo) {
+      rosters_->learn(unpack_rosters(request.rosters()));
+    }
   } else if (request.has_rehearse()) {
     return rehearse(caller, request);
   } else if (request.has_take()) {
