@@ -73,6 +73,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [How a copy regains a snapshot](decisions/regaining-snapshots.md)
 - [Restoring a lost source disk](decisions/restore.md)
 - [Rolling one database back](decisions/rollback.md)
+- [Rosters: a copy moves only by order, and never before its successor exists](decisions/rosters.md)
 - [Second copies after a promotion](decisions/second-copies-after-promotion.md)
 - [The second copy at the target](decisions/second-copy.md)
 - [A write's way through its own host](decisions/serving.md)
