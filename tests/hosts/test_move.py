@@ -125,8 +125,9 @@ def test_a_host_of_each_site_is_drained_and_removed_and_a_database_goes_to_any(l
             edit(lab, rf'(\[shards\.{shard}\]\nhome = .*?){site}-0', rf"\g<1>{home}")
         for node in "east-0", "west-0":
             remove_table(lab, f"nodes.{node}")
-        wait_until(lambda: lab.tidemark("reload", site="east", yes=True, check=False).returncode == 0,
-                   "the reload to miss them")
+        wait_until(
+            lambda: lab.tidemark("reload", site="east", yes=True, check=False).returncode == 0,
+            "the reload to miss them")
         [kept] = json.loads(lab.tidemark("snapshot", "list", site="west", json=True).stdout)
         assert kept["readable"] and not kept["problems"]
 
