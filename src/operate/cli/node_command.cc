@@ -4,6 +4,9 @@
 #include <filesystem>
 #include <fstream>
 
+#include "access/etcd_desk.h"
+#include "access/keeper.h"
+#include "access/tls_port.h"
 #include "bandwidth/cap_keeper.h"
 #include "cli/client_log.h"
 #include "cli/command.h"
@@ -19,6 +22,7 @@
 #include "os/cores.h"
 #include "os/folder_lock.h"
 #include "os/held_disk.h"
+#include "pki/named_key.h"
 #include "setup/devices.h"
 #include "setup/own_journals.h"
 #include "setup/reserve.h"
@@ -72,6 +76,16 @@ std::string why_idle(const node::Host& host) {
   return problem.empty() ? "waits for the group's config: see its log" : problem;
 }
 
+// It would still reach etcd, and so could go on to take writes that no other node gets.
+Status check_own_key(const os::Gate& gate, const config::Config& config, const std::string& node) {
+  const auto key = pki::subject_in(config.tls_dir, node);
+  if (!key || gate.check(*key)) return {};
+  return fail(
+      "the key of {0} is revoked: run `tidemark certs issue {0} --role node`, and copy its "
+      "bundle's tls here",
+      node);
+}
+
 Status run_node(const NodeOptions& options) {
   // Batches and large requests come and go many times a second; mapping each anew costs more.
   mallopt(M_MMAP_THRESHOLD, 4 * kMiB);
@@ -104,6 +118,10 @@ Status run_node(const NodeOptions& options) {
   TRY(bundled);
   TRY(session.key_ring().keep_in(disk, self.data_dir, *bundled));
   TRY(env::sync_if_copied(disk, self.data_dir));
+
+  access::Keeper keeper(world, session.config(), self, runtime.gate());
+  TRY(check_own_key(runtime.gate(), session.config(), self.name));
+  access::EtcdDesk etcd_desk(world.network, session.etcd_of(self.site));
 
   Status outcome;
   auto end_on_failure = [&](const Status& step) {
@@ -167,6 +185,9 @@ Status run_node(const NodeOptions& options) {
            was_cut_short ? ", after a crash, a kill or a power cut" : "");
   const auto server = nbd::Server::listen(runtime.loop(), desk, endpoints, log);
   TRY(server);
+  const auto tls_port = access::TlsPort::open(
+      {world.clock, runtime.loop(), runtime.gate(), **server, desk, log}, session.config(), self);
+  TRY(tls_port);
   setup::own_journals(disk, self.data_dir);
   TRY(host->start());
   TRY(outcome);
@@ -206,6 +227,11 @@ Status run_node(const NodeOptions& options) {
       host->shut_down([&] { runtime.stop(); });
     });
   }
+  // As in a crash, so that its shards are handed over.
+  keeper.on_stored([&] {
+    if (!keeper.decrees().all().contains({access::proto::Decree::REVOCATION, self.name})) return;
+    std::ignore = end_on_failure(check_own_key(runtime.gate(), session.config(), self.name));
+  });
   runtime.on_signal(SIGHUP, [&] { log.warn("SIGHUP changes nothing: run `tidemark reload`"); });
   runtime.run();
   log.info("stopped");
