@@ -24,6 +24,7 @@ constexpr Nanos kLongestDrain = 3s;
 constexpr Nanos kShortDrain = 500ms;  // If an heir can ship the rest.
 constexpr Nanos kLongestSealing = 5s;
 constexpr std::size_t kMostInDoubt = 16;  // Past it, no new neighbours are proposed.
+constexpr const char* kBarUntilClaimed = "its owner had yet to hear that it still owns it";
 
 Lsn end_of(const mirror::Links& links) {
   Lsn end{};
@@ -47,6 +48,28 @@ bool binds(const mirror::Links& links) {
 bool names_an_heir(const mirror::ShardKey& key) {
   return !key.heir_terms().heir().empty() &&
          (key.heir_terms().bar().empty() || key.heir_terms().bar_ends_with_rejoin());
+}
+
+// A promoted shard that may answer writes its key at once, and notes that as if it had won a claim:
+// no handover can come from an earlier value. Its third voter may be gone with the other site.
+bool lacks_its_first_key(const mirror::ShardKey& key, const Guard::Options& options) {
+  return options.epoch > 1 && key.epoch() < options.epoch && !options.poll.voters.empty() &&
+         rule_holds("a-promotion-is-a-claim");
+}
+
+// An etcd that went back may hide a handover to an earlier heir, of which a new one knows nothing.
+// So only an owner that may answer passes the right to inherit to another node.
+mirror::proto::HeirTerms next_heir_terms(mirror::proto::HeirTerms wanted,
+                                         const mirror::ShardKey& last, bool may_answer) {
+  const mirror::proto::HeirTerms& named = last.heir_terms();
+  const bool is_named = named.heir() == wanted.heir() && named.bar() != kBarUntilClaimed;
+  if (!may_answer && !is_named && !wanted.heir().empty() &&
+      rule_holds("only-an-owner-that-answers-names-a-new-heir")) {
+    wanted.set_bar(kBarUntilClaimed);
+    wanted.clear_bar_ends_with_rejoin();
+    wanted.clear_bar_is_inherited();
+  }
+  return wanted;
 }
 
 // How long `holds` has been true, which `since` remembers.
@@ -86,18 +109,22 @@ void Guard::doubt_title() {
 void Guard::tend_claim() {
   const std::vector<std::string>& voters = options_.poll.voters;
   if (claim_ || voters.empty() || !adopted_ || is_displaced_ || sealing_since_) return;
+  if (has_title_ && lacks_its_first_key(key_.value(), options_)) return;
   const mirror::proto::HeirTerms& named = key_.value().heir_terms();
   if (!registered_.empty() && (named.heir() != voters[1] || named.third() != voters[2])) return;
   auto on_holds = [this] {
     has_title_ = true;
     timer_->set(0ns);
   };
+  auto on_won = [this](mirror::proto::Win win) {
+    won_ = std::move(win);
+    won_among_ = options_.poll.voters;
+  };
   claim_ = std::make_unique<Claim>(
       env_, options_.poll, key_.entry().revision,
       Claim::Events{[this] { return !has_title_; },
                     [this] { return has_title_ && has_lease(false); }, events_.has_operators_word,
-                    on_holds, [this](mirror::proto::Win win) { won_ = std::move(win); },
-                    std::ref(events_.on_superseded)});
+                    on_holds, on_won, std::ref(events_.on_superseded)});
 }
 
 // The leader leaves the run as it is. An etcd that went back shows an earlier run, and serial.
@@ -118,6 +145,12 @@ bool Guard::may_be_handed_over() const {
          (is_displaced_ || binds(registered_) || std::ranges::any_of(in_doubt_, binds));
 }
 
+bool Guard::has_settled_voters() const {
+  return !won_among_.empty() && has_title_ && !is_displaced_ && !sealing_since_ &&
+         in_doubt_.empty() &&
+         (registered_.empty() || key_.value().heir_terms().heir() == won_among_[1]);
+}
+
 void Guard::begin_under(const env::Entry& seal) {
   CHECK(key_.take(seal));
   adopt();
@@ -134,7 +167,10 @@ void Guard::set_options(Options options) {
     trail_.reset();
     terms_since_ = store_.head();
   }
-  if (options.poll.voters != options_.poll.voters) claim_.reset();
+  if (options.poll.voters != options_.poll.voters) {
+    claim_.reset();
+    won_among_.clear();
+  }
   has_title_ |= options.poll.voters.empty();
   options_ = std::move(options);
   neighbours_.set_options(options_.neighbours);
@@ -472,10 +508,13 @@ mirror::Links Guard::wanted_links() {
 }
 
 bool Guard::is_key_outdated() const {
+  if (has_title_ && lacks_its_first_key(key_.value(), options_)) return true;
   if (key_.value().won().SerializeAsString() != won_.SerializeAsString()) return true;
-  return !registered_.empty() &&
-         (key_.entry().revision == doubted_at_ || key_.value().heir_terms().SerializeAsString() !=
-                                                      events_.heir_terms().SerializeAsString());
+  if (registered_.empty()) return false;
+  const auto wanted =
+      next_heir_terms(events_.heir_terms(), key_.value(), has_title_ && has_lease(false));
+  return key_.entry().revision == doubted_at_ ||
+         key_.value().heir_terms().SerializeAsString() != wanted.SerializeAsString();
 }
 
 void Guard::change_key() {
@@ -499,7 +538,9 @@ void Guard::change_key() {
   if (!key_.is_known() || (is_settled && now >= next_read_)) return read();
   if (is_settled) return step_aside_if_stuck();
   if (!proposed_.empty()) {
-    if (end_of(proposed_) >= answerable_)
+    // The standby may hold all before a seal, so no later one may lie before it.
+    const Lsn sealed = is_displaced_ ? std::min(Lsn{key_.value().end()}, store_.head()) : Lsn{};
+    if (end_of(proposed_) >= std::max(answerable_, sealed))
       write(mirror::ShardKey::MIRRORED, std::exchange(proposed_, {}));
     return;
   }
@@ -509,6 +550,12 @@ void Guard::change_key() {
   // The standby may hold all before a seal, so a power cut must not take that from this disk.
   if (is_displaced_ && store_.durable() < std::min(Lsn{key_.value().end()}, store_.head())) {
     return timer_->set(kSealingTick);
+  }
+  // A node that has just come back may go again, and nobody could stand in on ALONE.
+  if (is_displaced_ && !sealed_until_ && key_.value().state() == mirror::ShardKey::SEALED &&
+      Lsn{key_.value().end()} <= store_.head() && rule_holds("return-to-mirrors-at-once")) {
+    sealed_until_ = pulse_.running_time() + kLongestSealedStart;
+    if (mirrors_before_unsealing()) return timer_->set(0ns);
   }
   // If it is this node that hears nobody, it would not hear of the swap either. It would then
   // answer no write, and nobody could take over.
@@ -581,13 +628,18 @@ void Guard::write(mirror::ShardKey::State state, mirror::Links links, Lsn end) {
   next.set_serial(serial_ + 1);
   next.set_run(run_);
   next.set_state(state);
-  if (won_.claim() != 0) *next.mutable_won() = won_;
+  if (won_.claim() != 0 || won_.revision() != 0) *next.mutable_won() = won_;
   *next.mutable_durable() = ship::to_wire(store_.position(store_.durable()));
   if (state != mirror::ShardKey::ALONE) {
     next.set_mandate(
         ship::Notary(options_.neighbours.secret, next.durable().incarnation()).mandate());
     if (auto heir_terms = events_.heir_terms(); !heir_terms.heir().empty()) {
-      *next.mutable_heir_terms() = std::move(heir_terms);
+      // One that seals itself has only just stopped answering.
+      auto is_leased = [now = env_.clock.boot()](auto& link) { return now < link->leased_until(); };
+      const bool is_sure =
+          state == mirror::ShardKey::SEALED ? is_granted(is_leased) : has_lease(false);
+      *next.mutable_heir_terms() =
+          next_heir_terms(std::move(heir_terms), key_.value(), has_title_ && is_sure);
     }
   }
   if (state == mirror::ShardKey::SEALED && next.has_heir_terms()) next.set_cause(cause_);
@@ -636,6 +688,10 @@ void Guard::adopt() {
     won_ = shard_key.epoch() == options_.epoch ? shard_key.won() : mirror::proto::Win{};
   }
   if (!is_displaced_ && !had_lease && !sealing_since_) doubt_title();
+  if (has_title_ && !is_displaced_ && shard_key.run() == run_ && won_.claim() == 0 && adopted_ &&
+      lacks_its_first_key(adopted_->shard_key, options_)) {
+    won_.set_revision(std::to_underlying(key_.entry().revision));
+  }
   if ((is_displaced_ || !adopted_) && is_of_this_owner) inherit_trail(shard_key);
   serial_ = std::max(serial_, shard_key.serial());
   adopted_ = {key_.entry(), shard_key};
@@ -656,7 +712,10 @@ void Guard::on_etcd_answer() {
   if (key_.is_known() && !(adopted_ && adopted_->is(key_.entry()))) adopt();
   const Nanos now = env_.clock.steady();
   next_read_ = now + options_.read_interval;
-  if (!key_.is_known()) next_call_ = now + kRetryDelay;
+  if (!key_.is_known()) {
+    next_call_ = now + kRetryDelay;
+    sealed_until_.reset();  // It has its time again when it is back.
+  }
   is_hearing_etcd_ = key_.is_known();
   step();
   is_hearing_etcd_ = false;
