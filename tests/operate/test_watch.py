@@ -227,7 +227,7 @@ def test_page_follows_the_group_and_keeps_no_old_answer_on_show(lab, browser):
     wait_until(lambda: get((host, port), "/serves/db002"), "its own database")
     with pytest.raises(AssertionError, match="404"):
         get((host, port), "/serves/db000")
-    wait_until(lambda: re.findall(r'database="(\w+)"', get((host, port), "/metrics"))
+    wait_until(lambda: re.findall(r'_served{.*database="(\w+)"', get((host, port), "/metrics"))
                == ["db002", "db005"], "their metrics")
 
     lab.connect("east", "db000.data").pwrite(os.urandom(30 << 20), 0)

@@ -12,6 +12,7 @@
 #include "os/clock.h"
 #include "status/block_health.h"
 #include "status/older_image.h"
+#include "status/problem_code.h"
 
 namespace tidemark::cli {
 namespace {
@@ -46,7 +47,10 @@ List list(std::string_view label, const std::vector<std::string>& lines, std::si
 }
 
 List list_problems(const status::Outlook& outlook, bool shows_all) {
-  const status::Problems& problems = outlook.here.problems;
+  status::Problems problems = outlook.here.problems;
+  // The first is the cause of the lag. Why a database stays down must not be hidden behind the rest.
+  auto is_of_a_handover = [](const auto& one) { return one.code == status::Code::kHandover; };
+  if (!problems.empty()) std::stable_partition(problems.begin() + 1, problems.end(), is_of_a_handover);
   return list("problem", {problems.begin(), problems.end()}, shows_all ? SIZE_MAX : kListRows);
 }
 

@@ -18,6 +18,7 @@ std::string Condition::obstacle() const {
            "election timeout, or they do not reach each other";
   }
   if (!has_majority) return "has no majority: start its members";
+  if (is_corrupt) return "has its corruption alarm on, and takes no writes: see `etcdctl alarm list`";
   if (!is_out_of_space) return "";
   return "has its space alarm on, and takes no writes: compact and defragment it, then run "
          "`etcdctl alarm disarm`";
@@ -31,6 +32,7 @@ Status add_status(const std::string& reply, Condition& condition) try {
   std::from_chars(term.data(), term.data() + term.size(), condition.term);
   for (const std::string& error : root.value("errors", std::vector<std::string>{})) {
     condition.is_out_of_space |= error.contains("NOSPACE");
+    condition.is_corrupt |= error.contains("CORRUPT");
   }
   return {};
 } catch (const nlohmann::json::exception& error) {
@@ -70,6 +72,7 @@ void Checkup::on_reply(Member& member, const Result<std::string>& reply) {
   if (Condition own; reply && add_status(*reply, own)) {
     found_.has_majority |= own.has_majority;
     found_.is_out_of_space |= own.is_out_of_space;
+    found_.is_corrupt |= own.is_corrupt;
     found_.term = std::max(found_.term, own.term);
     if (!own.has_majority) leaderless_.push_back(format_address(member.address));
     member.has_answered = true;

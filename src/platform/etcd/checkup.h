@@ -19,6 +19,7 @@ struct Condition {
   bool keeps_electing = false;  // Look after look finds no leader, or a new term.
   std::uint64_t term = 0;
   bool is_out_of_space = false;
+  bool is_corrupt = false;
   std::optional<std::chrono::seconds> certificate_time_left;  // The least that a member showed.
 
   // Why it takes no writes, and the way back. Empty if it does.

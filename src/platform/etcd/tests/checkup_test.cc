@@ -19,6 +19,13 @@ std::string obstacle_after(const std::vector<std::uint64_t>& terms) {
   return condition.obstacle();
 }
 
+TEST(Condition, ACorruptionAlarmIsAnObstacle) {
+  Condition condition{.do_most_answer = true};
+  ASSERT_TRUE(add_status(R"({"header":{},"leader":"7","errors":["memberID:7 alarm:CORRUPT "]})",
+                         condition));
+  EXPECT_TRUE(condition.obstacle().contains("corruption alarm"));
+}
+
 TEST(Elections, AFewAreNoObstacle) {
   EXPECT_EQ(obstacle_after({9, 9, 9}), "");
   EXPECT_EQ(obstacle_after({2, 3, 3, 4, 4, 9, 9, 9}), "");
