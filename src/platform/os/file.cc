@@ -14,10 +14,13 @@
 #include <array>
 #include <limits>
 #include <mutex>
+#include <optional>
+#include <tuple>
 
 #include "base/check.h"
 #include "base/zeroes.h"
 #include "os/descriptor.h"
+#include "os/first_writes.h"
 #include "os/floor.h"
 #include "os/identity.h"
 #include "os/paced_writeback.h"
@@ -134,10 +137,13 @@ class RegularFile final : public OpenFile {
   RegularFile(std::string path, Descriptor descriptor, long file_system, bool keeps_floor)
       : OpenFile(std::move(path), std::move(descriptor), file_system == TMPFS_MAGIC),
         keeps_floor_(keeps_floor),
-        may_pass_cache_by_(file_system == EXT4_SUPER_MAGIC || file_system == XFS_SUPER_MAGIC) {}
+        may_pass_cache_by_(file_system == EXT4_SUPER_MAGIC || file_system == XFS_SUPER_MAGIC) {
+    if (file_system == EXT4_SUPER_MAGIC) first_writes_.emplace(fd());
+  }
 
   Status write(std::uint64_t offset, ByteView data) override {
     TRY(check_floor({offset, data.size()}, Use::kWrite, "write"));
+    reserve_if_lone({offset, data.size()});
     return OpenFile::write(offset, data);
   }
 
@@ -146,6 +152,8 @@ class RegularFile final : public OpenFile {
     const auto admits = [this](Range range) {
       return check_floor(range, Use::kWrite, "write").has_value();
     };
+    // All first, since each would wait for the direct writes that are under way.
+    for (const auto& [offset, data] : writes) reserve_if_lone({offset, data.size()});
     if (may_pass_cache_by_ && write_past_cache(fd(), writes, direct_depth_, admits)) return {};
     return OpenFile::write_scattered(writes);
   }
@@ -205,6 +213,14 @@ class RegularFile final : public OpenFile {
   Status check_floor(Range range, Use use, std::string_view action) {
     if (!keeps_floor_ || floor_.admits(fd(), range, use)) return {};
     return cannot(action, path(), ENOSPC);
+  }
+
+  // If this fails, the write is tried all the same, and tells of the cause.
+  void reserve_if_lone(Range range) {
+    if (first_writes_ && first_writes_->must_reserve(range) &&
+        check_floor(range, Use::kReserve, "write")) {
+      std::ignore = change_blocks(FALLOC_FL_KEEP_SIZE, range, "write");
+    }
   }
 
   // SEEK_HOLE visits every extent up to the next hole, so it is asked only where one is near, or
@@ -267,6 +283,7 @@ class RegularFile final : public OpenFile {
   bool may_pass_cache_by_;
   QueueDepth direct_depth_{4};
   Floor floor_;
+  std::optional<FirstWrites> first_writes_;
   std::mutex mutex_;
   std::pair<off_t, off_t> long_run_;  // Held data when it was last asked about.
 };
