@@ -26,9 +26,10 @@ def test_ext4_sets_no_space_aside_around_scattered_pages(lab: Lab) -> None:
     volume = lab.connect("east", VOLUME)
     for page in range(PAGES):
         volume.pwrite(os.urandom(PAGE), page << 30)
-    for node in "east-0", "west-0":
-        file = lab.volume_file(node, SHARD, VOLUME)
-        wait_until(lambda file=file: file.stat().st_blocks * 512 >= PAGES * PAGE, "every page")
+    files = [lab.volume_file(node, SHARD, VOLUME) for node in ("east-0", "west-0")]
+    wait_until(lambda: all(file.stat().st_blocks * 512 >= PAGES * PAGE for file in files),
+               "every page")
+    for file in files:
         with file.open("rb") as opened:
             os.fsync(opened.fileno())
         assert bytes_set_aside(file) < PAGES << 20  # It was 8 MiB for each.
