@@ -4,8 +4,8 @@
 // Usage: first_writes FOLDER REMEDY PATTERN ROUTE THREADS PAGES [SECONDS]
 //   REMEDY   none; exact (fallocate each hole); lone (the same, but not where writes gather);
 //            wide (fallocate 64 KiB); late (exact, just before the sync); reopen (after each sync)
-//   PATTERN  scattered (over 1 TiB, or $FILE_MIB); clustered (at random within 2 MiB, then the next); log
-//   ROUTE    cached or direct
+//   PATTERN  scattered (over 1 TiB, or $FILE_MIB); clustered (at random within 2 MiB, then the
+//   next); log ROUTE    cached or direct
 // Each thread has two files. A second pass overwrites the pages of the first.
 #include <fcntl.h>
 #include <libaio.h>
@@ -82,7 +82,8 @@ struct File {
       return;
     }
     const long length = remedy == "wide" ? 65536 : kPage;
-    if (extents(fd, at, kPage) == 0) fallocate(fd, FALLOC_FL_KEEP_SIZE, at / length * length, length);
+    if (extents(fd, at, kPage) == 0)
+      fallocate(fd, FALLOC_FL_KEEP_SIZE, at / length * length, length);
   }
 
   void write_batch(long batch, io_context_t context) {
@@ -116,9 +117,10 @@ long set_aside_mib(int fd) {
   struct statvfs space{};
   fstat(fd, &facts);
   fstatvfs(fd, &space);
-  const std::string device = std::filesystem::canonical(
-      "/sys/dev/block/" + std::to_string(major(facts.st_dev)) + ":" +
-      std::to_string(minor(facts.st_dev))).filename();
+  const std::string device =
+      std::filesystem::canonical("/sys/dev/block/" + std::to_string(major(facts.st_dev)) + ":" +
+                                 std::to_string(minor(facts.st_dev)))
+          .filename();
   std::ifstream groups("/proc/fs/ext4/" + device + "/mb_groups");
   if (!groups) return 0;
   long unclaimed = 0, blocks = 0;
