@@ -40,7 +40,7 @@ COMMANDS = {
 PLANS = ["promote --site west", "rejoin --site east", "confirm --site east", "detach --site west",
          "attach --site east", "restore --site east", "salvage --site east",
          "rollback db000 --to kept --site east", "restore-backup . --site east"]
-MOVES = ["switchover --site west", "move east-0 --site east"]
+MOVES = ["switchover --site west", "move east-0 --site east", "drain east-0 --site east"]
 
 
 def issue(folder: Path, name: str, role: str) -> Path:

@@ -48,9 +48,11 @@ List list(std::string_view label, const std::vector<std::string>& lines, std::si
 
 List list_problems(const status::Outlook& outlook, bool shows_all) {
   status::Problems problems = outlook.here.problems;
-  // The first is the cause of the lag. Why a database stays down must not be hidden behind the rest.
+  // The first is the cause of the lag. Why a database stays down must not be hidden behind the
+  // rest.
   auto is_of_a_handover = [](const auto& one) { return one.code == status::Code::kHandover; };
-  if (!problems.empty()) std::stable_partition(problems.begin() + 1, problems.end(), is_of_a_handover);
+  if (!problems.empty())
+    std::stable_partition(problems.begin() + 1, problems.end(), is_of_a_handover);
   return list("problem", {problems.begin(), problems.end()}, shows_all ? SIZE_MAX : kListRows);
 }
 
@@ -256,7 +258,8 @@ std::string verdict_as_text(const status::Outlook& outlook, const status::Verdic
   std::string text = fmt::format("{}: {}", to_string(verdict.health), headline(outlook));
   if (verdict.health != status::Health::kOk) text += fmt::format(" ({})", verdict.reason);
   // A bar starts the performance data, where U stands for unknown.
-  std::ranges::replace_if(text, [](char c) { return c == '|' || c == '\n'; }, ' ');
+  std::ranges::replace_if(
+      text, [](char c) { return c == '|' || c == '\n'; }, ' ');
   const std::optional<Nanos>& lag = outlook.here.lag;
   return fmt::format("{} | lag={}\n", text, lag ? fmt::format("{:.6f}s", to_seconds(*lag)) : "U");
 }

@@ -18,7 +18,8 @@ std::string Condition::obstacle() const {
            "election timeout, or they do not reach each other";
   }
   if (!has_majority) return "has no majority: start its members";
-  if (is_corrupt) return "has its corruption alarm on, and takes no writes: see `etcdctl alarm list`";
+  if (is_corrupt)
+    return "has its corruption alarm on, and takes no writes: see `etcdctl alarm list`";
   if (!is_out_of_space) return "";
   return "has its space alarm on, and takes no writes: compact and defragment it, then run "
          "`etcdctl alarm disarm`";

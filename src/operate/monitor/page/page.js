@@ -128,8 +128,7 @@ function describeLag(now) {
 function draw(outlook, points, excuse) {
   const now = outlook ?? {
     health: 'UNKNOWN', headline: excuse, lag: null, backlog: null, wire: null, shipped: null,
-    cap: null, progress: '', left_behind: [], problems: [], exposures: [], sites: [], shards: [],
-    writers: []};
+    cap: null, progress: '', left_behind: [], problems: [], exposures: [], sites: [], shards: []};
   document.title = `${now.health} · Tidemark`;
   find('#answer').className = now.health;
   find('#headline').textContent = now.headline;
@@ -140,8 +139,9 @@ function draw(outlook, points, excuse) {
   drawChart('lag', now.lag, describeLag(now), series(1), duration, 0.1);
   drawChart('backlog', now.backlog, now.progress, series(2), size, 1e6);
   drawChart('link', now.wire, describeLink(now), series(3), rate, 1e6);
-  find('#writers').hidden = now.writers.length === 0;
-  find('#writers tbody').replaceChildren(...now.writers.map(drawWriter));
+  const writers = now.writers ?? [];
+  find('#writers').hidden = writers.length === 0;
+  find('#writers tbody').replaceChildren(...writers.map(drawWriter));
   find('#sites').replaceChildren(...now.sites.map(drawSite));
   find('#shards').hidden = now.shards.length === 0;
   find('#shards tbody').replaceChildren(...now.shards.map(drawShard));
