@@ -258,8 +258,7 @@ std::string verdict_as_text(const status::Outlook& outlook, const status::Verdic
   std::string text = fmt::format("{}: {}", to_string(verdict.health), headline(outlook));
   if (verdict.health != status::Health::kOk) text += fmt::format(" ({})", verdict.reason);
   // A bar starts the performance data, where U stands for unknown.
-  std::ranges::replace_if(
-      text, [](char c) { return c == '|' || c == '\n'; }, ' ');
+  std::ranges::replace_if(text, [](char c) { return c == '|' || c == '\n'; }, ' ');
   const std::optional<Nanos>& lag = outlook.here.lag;
   return fmt::format("{} | lag={}\n", text, lag ? fmt::format("{:.6f}s", to_seconds(*lag)) : "U");
 }
