@@ -16,7 +16,8 @@ namespace {
 
 constexpr std::ptrdiff_t kBatchRecords = 8192;  // Zeroes take little journal, and as much time.
 constexpr std::uint64_t kLeastBatchBytes = 64 * kKiB;
-constexpr std::uint64_t kMostBatchBytes = 8 * kMiB;
+constexpr std::uint64_t kMostBatchBytes = 16 * kMiB;
+constexpr std::uint64_t kBatchBytesInNode = 192 * kMiB;  // Several shards keep a disk busy anyway.
 constexpr std::size_t kMostLayers = 16;  // Beyond these, records wait for the oldest to drain.
 // Ahead of the device. A checkpoint waits for them, and the journal's room for that.
 constexpr std::uint64_t kMostDirtyBytes = 8 * kMiB;
@@ -29,7 +30,11 @@ constexpr Nanos kDrainStepTime = 200ms;
 constexpr std::uint64_t kMostDrainBytes = 32 * kMiB;
 constexpr std::uint64_t kMostShownBytes = 16 * kMiB;  // An observer reads no further ahead.
 constexpr int kDrainsShare = 4;                       // One part in so many, at least.
+// Old content must be saved all the same, and a staged page costs the disk three requests for one.
+constexpr double kLeastGainOfStaging = 3;
 constexpr Nanos kRetryPause = 100ms;
+
+NodeShare::Pool batches_in_node{kBatchBytesInNode};
 
 // Older layers forget first, so that a reader never meets their content.
 Status apply_under(const Stagings& layers, Volumes& volumes, std::span<const Change> exact,
@@ -59,6 +64,7 @@ Applier::Applier(env::Env env, Host& host, Journal& journal, std::string folder,
       folder_(std::move(folder)),
       volumes_(std::move(volumes)),
       step_bytes_(std::clamp(journal.ring().capacity() / 16, 2 * kMiB, 4 * kMiB)),
+      memory_(batches_in_node),
       applied_(superblock.checkpoint()),
       scheduled_(applied()),
       retry_(env.loop.timer([this] { host_.wake(); })),
@@ -173,6 +179,7 @@ void Applier::pump() {
   }
   const Lsn limit = std::min(apply_limit_, journal_.durable());
   const bool may_apply = !is_filling() && applied() < limit;
+  memory_.claim(may_apply && limit - applied() > step_bytes_);
   if (is_disk_behind()) past_cache_until_ = env_.clock.steady() + kPastCacheTime;
   const bool may_write = volumes_->fullness() < 1 && !(may_divert_ && is_disk_behind());
   const bool diverts = may_apply && should_divert(limit);
@@ -219,8 +226,9 @@ bool Applier::zeroes_too_much(Lsn from, Lsn to) const {
 bool Applier::should_divert(Lsn limit) {
   if (!may_divert_ || env_.clock.steady() < diverts_from_) return false;
   if (!has_layer_to_divert_to()) return false;
-  if (limit - applied() > journal_.ring().capacity() / 4 &&
-      !pipeline_.saves_slower_than(write_seconds_) &&
+  const bool would_help =
+      is_disk_behind() || !pipeline_.saves_slower_than(write_seconds_ / kLeastGainOfStaging);
+  if (limit - applied() > journal_.ring().capacity() / 4 && would_help &&
       rule_holds("stage-what-the-volumes-cannot-take")) {
     rush_->set(kRush);
   }
@@ -301,8 +309,9 @@ Lsn Applier::wanted_in_memory_from() const {
 
 // Saving old content overlaps writing only if a backlog is several batches, even in a tiny journal.
 std::uint64_t Applier::batch_bytes(std::uint64_t backlog) const {
-  const std::uint64_t usual =
-      std::clamp(journal_.ring().capacity() / 16, kLeastBatchBytes, kMostBatchBytes);
+  const std::uint64_t most =
+      std::min(journal_.ring().capacity() / 16, memory_.size() / Pipeline::kDepth);
+  const std::uint64_t usual = std::clamp(most, kLeastBatchBytes, kMostBatchBytes);
   const auto is_early = [](const Watch& watch) { return Pipeline::is_early(*watch.observer); };
   if (std::ranges::none_of(watches_, is_early)) return std::max(usual, step_bytes_);
   return std::max(usual, std::min(backlog / Pipeline::kDepth, step_bytes_));

@@ -15,6 +15,7 @@
 
 #include "env/hurried_worker.h"
 #include "store/journal.h"
+#include "store/node_share.h"
 #include "store/pipeline.h"
 #include "store/staging.h"
 #include "store/staging_growth.h"
@@ -164,6 +165,7 @@ class Applier {
   std::string folder_;
   std::shared_ptr<Volumes> volumes_;
   const std::uint64_t step_bytes_;  // A small journal must get its room back in small parts.
+  NodeShare memory_;                // For batches, while it is behind.
 
   pb::Point applied_;
   Lsn scheduled_;

@@ -54,7 +54,7 @@ std::uint64_t MergePlanner::bound_for(std::uint64_t journal_bytes) {
   return std::min<std::uint64_t>(journal_bytes / 256, 1U << 20);
 }
 
-void MergePlanner::plan(std::span<const Part> parts, Nanos now) {
+void MergePlanner::plan(std::span<const Part> parts, std::uint64_t most_runs, Nanos now) {
   std::uint64_t logged = 0;
   std::uint64_t changed = 0;
   std::map<std::uint64_t, std::uint64_t> sweeps;
@@ -72,7 +72,7 @@ void MergePlanner::plan(std::span<const Part> parts, Nanos now) {
                (is_in_lull_ ? kPagesInLull : static_cast<double>(changed) / kRunsForAPage);
 
   // Each volume gives its share of what is too much, so that all are merged side by side.
-  const std::uint64_t excess = logged - std::min(logged, most_runs_);
+  const std::uint64_t excess = logged - std::min(logged, most_runs);
   ++turn_;
   for (std::size_t index = 0; index < parts.size(); ++index) {
     const Part& part = parts[(turn_ + index) % parts.size()];

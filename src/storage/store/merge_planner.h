@@ -29,9 +29,7 @@ class MergePlanner {
   // The log holds so many runs, and those of one more checkpoint.
   static std::uint64_t bound_for(std::uint64_t journal_bytes);
 
-  explicit MergePlanner(std::uint64_t most_runs) : most_runs_(most_runs) {}
-
-  void plan(std::span<const Part> parts, Nanos now);
+  void plan(std::span<const Part> parts, std::uint64_t most_runs, Nanos now);
   bool is_in_lull() const { return is_in_lull_; }  // At the last plan.
 
  private:
@@ -39,7 +37,6 @@ class MergePlanner {
 
   double sweep(const Part& part, std::uint64_t least_runs, double most_pages);
 
-  const std::uint64_t most_runs_;
   double allowance_ = kMostSavedPages;  // In pages.
   std::optional<Nanos> planned_at_;
   Nanos changed_at_{};

@@ -11,6 +11,11 @@ namespace {
 using Part = SumKeeper::Part;
 
 constexpr std::size_t kMostAtOnce = 16;
+constexpr std::uint64_t kRunsInNode = 4U << 20;
+constexpr std::uint64_t kRunsWithoutShare = 1U << 14;
+constexpr std::uint64_t kMostRunsGivenUp = 1U << 16;  // In one checkpoint, as a share shrinks.
+
+NodeShare::Pool runs_in_node{kRunsInNode};
 
 // In no hurry, the kernel gets the pages a few at a time, and the journal's syncs hardly wait.
 Status sync_volumes(std::span<Part> parts, bool is_hurried) {
@@ -54,6 +59,13 @@ void append(std::vector<SumRun>& to, const std::vector<SumRun>& more) {
 
 }  // namespace
 
+SumKeeper::SumKeeper(env::Env env, const std::string& folder, std::uint64_t journal_bytes)
+    : clock_(env.clock),
+      own_bound_(MergePlanner::bound_for(journal_bytes)),
+      share_(runs_in_node),
+      most_runs_(own_bound_),
+      log_(env.disk, folder) {}
+
 Result<SumLog::Recovered> SumKeeper::recover(const pb::SumLogPlace& place) {
   auto found = log_.recover(place);
   TRY(found);
@@ -92,6 +104,9 @@ Result<pb::SumLogPlace> SumKeeper::make_durable(std::span<Part> parts, bool is_h
 }
 
 void SumKeeper::plan(std::span<Part> parts) {
+  share_.claim(logged_runs_ > kRunsWithoutShare);
+  const std::uint64_t least = logged_runs_ - std::min(logged_runs_.load(), kMostRunsGivenUp);
+  most_runs_ = std::min(own_bound_, std::max(share_.size(), least));
   if (has_log_failed_) {
     std::ranges::for_each(parts, merge_all);
     return;
@@ -100,7 +115,7 @@ void SumKeeper::plan(std::span<Part> parts) {
   for (auto& [volume, frozen, merged] : parts) {
     planned.push_back({volume->serial(), volume->sums().logged(), volume->sums().frozen(), merged});
   }
-  planner_.plan(planned, clock_.steady());
+  planner_.plan(planned, most_runs_, clock_.steady());
 }
 
 // What a tree cannot take for now, as on a full disk, waits in the log, up to twice its bound.
@@ -111,7 +126,7 @@ Status SumKeeper::merge(std::span<Part> parts, bool is_hurried) const {
   const auto buffering = is_pressed ? kEverywhere : kOnlyWhereBegun;
   TRY(env::try_side_by_side(parts.size(), at_once, [&](std::size_t index) {
     Status written = write_tree(parts[index], is_hurried, buffering);
-    if (written || logged_runs_ >= 2 * most_runs_) return written;
+    if (written || logged_runs_ >= 2 * own_bound_) return written;
     parts[index].merged = {};
     parts[index].frozen.are_files_doubted = true;
     return Status{};

@@ -6,6 +6,7 @@
 #pragma once
 
 #include "store/merge_planner.h"
+#include "store/node_share.h"
 #include "store/sum_log.h"
 #include "store/volume.h"
 
@@ -20,11 +21,7 @@ class SumKeeper {
     SumRuns merged;
   };
 
-  SumKeeper(env::Env env, const std::string& folder, std::uint64_t journal_bytes)
-      : clock_(env.clock),
-        most_runs_(MergePlanner::bound_for(journal_bytes)),
-        log_(env.disk, folder),
-        planner_(most_runs_) {}
+  SumKeeper(env::Env env, const std::string& folder, std::uint64_t journal_bytes);
 
   Result<SumLog::Recovered> recover(const pb::SumLogPlace& place);
   // After ENOSPC or EAGAIN, freeze the volumes again. Otherwise the superblock must name the result
@@ -45,7 +42,9 @@ class SumKeeper {
   Result<pb::SumLogPlace> log(std::span<const Part> parts);
 
   const env::Clock& clock_;
-  const std::uint64_t most_runs_;
+  const std::uint64_t own_bound_;
+  NodeShare share_;                       // Of runs.
+  std::atomic<std::uint64_t> most_runs_;  // The lesser of those two, soon.
   SumLog log_;
   MergePlanner planner_;
   bool has_log_failed_ = false;  // At the last try. The trees may have room for all.
