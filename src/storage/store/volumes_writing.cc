@@ -12,6 +12,10 @@ namespace {
 
 constexpr std::size_t kMostVolumesAtOnce = 16;  // Each has several writes at the device.
 constexpr std::size_t kLeastChangesForAThread = 16;
+// In one step, which is about 5,000 a second. The cache is unlikely to see any of them again, and
+// writing them back from it takes a call and a wait for each.
+constexpr std::size_t kLeastLoneChanges = 512;
+constexpr std::uint64_t kLoneDistance = 2 * kMiB;
 
 // What a step does to one volume.
 struct Share {
@@ -27,6 +31,19 @@ std::span<const Change> take_one_volumes(std::span<const Change>& changes) {
   const std::span<const Change> taken(changes.begin(), others);
   changes = {others, changes.end()};
   return taken;
+}
+
+// Only files can be written past the cache.
+bool are_mostly_lone(const std::deque<Share>& shares, std::size_t changes) {
+  if (changes < kLeastLoneChanges) return false;
+  std::size_t lone = 0;
+  for (const Share& share : shares) {
+    if (share.volume->file().sector_bytes() != 0) continue;
+    for (std::uint64_t end = 0; const Change& change : share.changes) {
+      if (change.extent.offset - std::exchange(end, change.extent.end()) >= kLoneDistance) ++lone;
+    }
+  }
+  return lone >= std::max(kLeastLoneChanges, changes / 2);
 }
 
 // Without what lies beyond the volumes, as in Volumes::held_part().
@@ -59,11 +76,7 @@ Status Volumes::apply(std::span<const Change> changes, Route route) {
 
 Status Volumes::write(std::span<const Change> changes, bool are_replayed, Route route) {
   TRY(write_pieces());
-  // The cache takes writes faster than another thread would wake.
-  const std::size_t width =
-      route == Route::kByCache
-          ? 1
-          : std::min(changes.size() / kLeastChangesForAThread + 1, kMostVolumesAtOnce);
+  const std::size_t count = changes.size();
   std::deque<Share> shares;
   while (!changes.empty()) {
     const auto own = take_one_volumes(changes);
@@ -71,6 +84,11 @@ Status Volumes::write(std::span<const Change> changes, bool are_replayed, Route 
     TRY(holder);
     shares.emplace_back(std::move(*holder), own);
   }
+  if (route == Route::kByCache && are_mostly_lone(shares, count)) route = Route::kPastCache;
+  // The cache takes writes faster than another thread would wake.
+  const std::size_t width = route == Route::kByCache
+                                ? 1
+                                : std::min(count / kLeastChangesForAThread + 1, kMostVolumesAtOnce);
   if (width == 1) {  // So that the reads of all volumes overlap.
     for (Share& share : shares) share.plan.emplace(share.volume, share.changes);
   }
