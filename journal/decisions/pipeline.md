@@ -45,7 +45,8 @@ Whole groups, with the measured copy on its own XFS, one copy of one shard, and 
 | An outage's 1.6 GB, until the lag is gone | 56 s | 7.1 s, or 230 MB/s | |
 | The same, until it is in the volumes | | 21 s | |
 
-**The product has batches of 8 MiB, and stages.** The last column was measured with trial switches. `experiments/backlog/longer-batches.patch` should come near it, and is the next step. It has not been compiled.
+The last column was measured with trial switches. The product now has those batches, and a copy that saves old content stages only if writing takes three times as long as saving.
+A step of over 512 lone pages goes past the cache at once, without waiting for writeback to fall behind.
 
 **30,000 is missed.** In a group the history is also thinned meanwhile, and a copy that has fallen behind reads its journal back, which keeps it behind.
 The source's slowest write in that drain took 258 ms. The stages' overlap and the volumes in parallel were not measured apart.
@@ -74,7 +75,10 @@ Workers of one name borrow their threads from one pool. With 40 shards on tmpfs,
 What is left are shards that wake at the same cut.
 
 After a drain, `malloc_trim` gave back a third, and half of a standby's memory was the window of references. Now an idle channel frees that, and an idle node trims its heap.
-With 16 shards a host went from 982 MB to 418, and a standby node from 1,290 to 206. What the host still holds was not traced. There is no budget for the node as a whole.
+With 16 shards a host went from 982 MB to 418, and a standby node from 1,290 to 206. What the host still holds was not traced.
+
+The stores of a node share 128 MiB of logged checksums and 192 MiB of batches, evenly among those that are using them (`NodeShare`). By arithmetic, 40 busy shards could take 1.3 GB and 1.9 GB of those.
+The queues of the link and of mirrors are still bounded for each shard alone.
 
 ## Not done: an idle copy's writes
 
