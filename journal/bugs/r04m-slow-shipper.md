@@ -45,6 +45,6 @@ writes and shipping alike, and a mirrored host that is starved steps aside as be
 than it takes writes. The only cures are to slow its writes or to ship from a neighbour's tail.
 `AHostThatShipsSlowlyAtAnyPriorityHoldsNoImageBack`, a known bug's, shows it with jobs of 300 ms at either priority: 426 of 450 writes were answered, and the lag reached 42 s in 45.
 
-**Passing over cuts.** In that test each cut costs a job. `experiments/lag/pass-over-cuts.patch` lets a late shard end a batch at the roundest of the cuts within reach, as other
+**Passing over cuts.** In that test each cut costs a job. `TM_SKIP` in `experiments/lag/switches.patch` lets a late shard end a batch at the roundest of the cuts within reach, as other
 late ones would. The host was then left behind after 18 s in place of 9, and the lag reached 34 s in place of 42. What held it then was not traced.
 It would also keep a starved host just short of the 5 s after which it is hurried. It is not in the product.

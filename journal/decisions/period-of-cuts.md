@@ -24,6 +24,20 @@ Up to two shards were unmirrored at the end of three runs. The build still had a
 | Fixed at 100 ms | 142, 139, 139 | 7, 11, 11; 9, 13, 13 | 1.2, 1.7, 1.3 | 25.3, 25.4, 25.3 |
 
 **No gain was shown for a period that grows.** It was the worst in two rounds of three. The machine was swamped in every run, and these do not say how long the period became,
-or whether going first in each round mattered. A fixed 100 ms carried about 2% more than a fixed 25. Measure again once the peak fits the machine, and delete `cut/crowding` if it gains nothing then.
+or whether going first in each round mattered. A fixed 100 ms carried about 2% more than a fixed 25.
 
 At 40,000 writes/s, in runs of 20 s, the lag's p99 was 97, 90 and 93 ms, against a target of 75. In the model, on a LAN, that caution alone took it from 64 to 95.
+
+## Measured again, with the loops in rounds
+
+`bench peak` for 11 s, on [a busy host and with a faulty load](../measurements/a-cuts-stages.md#processor-time), in turn. Every image passed.
+
+| Period | Thousands of writes/s | Write p99, ms | µs a write | Lag p99, s |
+|---|---|---|---|---|
+| Grows from 25 ms; 15 cuts a second in a traced run | 130, 131 | 38, 35 | 177, 171 | 0.9, 1.1 |
+| Fixed at 25 ms | 118, 103 | 73, 191 | 193, 210 | 1.7, 1.5 |
+| Fixed at 100 ms | 123, 120 | 45, 91 | 179, 184 | 1.4, 1.4 |
+
+A period that grows was the best in both rounds, so it stays. But less time was stolen in its runs, 4 and 5% against 8 to 11.
+
+Its price is on separate machines whose cores are stolen: their timers are late too, though they are 40% idle. One such run had 23 cuts a second.

@@ -51,7 +51,7 @@ the moment. The other goes on from the mark by the earlier exchanges, which are 
 A trial had measured the two halves apart, at 60 hosts: placing alone gave 85, 110 with a fixed period, and numbering alone **607, 1,885**. Without a tally, every host must place nearly every cut.
 
 Over 30 simulated seconds, three seeds of 60 hosts gave a p99 of 100, 98 and 103 ms. All 3,600 cuts were whole and in order, no lag was understated, and the longest hold was 1.83 ms.
-With 300 hosts, 8 s each, that later build gave 272, 359 and 339, though every cut was whole. It had a new caution in shipping, which took a LAN's p99 from 64 to 95 and has gone since. 300 hosts were not run again.
+With 300 hosts, 8 s each, that later build gave 272, 359 and 339, though every cut was whole. It had a new caution in shipping, which took a LAN's p99 from 64 to 95 and has gone since. Without it they gave [202 and 154](../measurements/a-cuts-stages.md#300-simulated-hosts).
 
 Messages for cuts fell from 12,400 a second to 5,000. About 8% of writes are held, against 0.1%. The p99 of all writes stayed at 9.5 ms.
 

@@ -65,7 +65,10 @@ void LostTime::look() {
   if (has_stepped()) note("its wall clock has jumped ahead");
   own_ = own_reading();
   clocks_.dial();
-  clocks_.ask();
+  // A question has just asked them, and would wait for these readings too.
+  if (questions_.empty() || !clocks_.awaits(questions_.front().asked_at, kShortPatience)) {
+    clocks_.ask();
+  }
   ask_members();
 }
 

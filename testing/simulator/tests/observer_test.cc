@@ -1,6 +1,7 @@
 #include "status/observer.h"
 
 #include "fake/strand.h"
+#include "node/lost_time.h"
 #include "ship/protocol.h"
 #include "simulator/tests/scenario.h"
 #include "status/outlook.h"
@@ -108,6 +109,23 @@ TEST(Observer, DoesNotCountTheWaitForAFarClockAsLag) {
     return lags[lags.size() / 2];
   };
   EXPECT_LT(median_lag(2), median_lag(3) + 15ms);
+}
+
+// The other nodes' figures would grow old meanwhile.
+TEST(Observer, WaitsForAFarClockOnlyOnce) {
+  const config::Config config = config_of(kOnePair);
+  fake::World world;
+  world.network().between_sites().delay = {30ms, 30ms};
+  world.network().between_sites().stall_chance = 0;
+  node::LostTime far(world.add_machine("east-0", "east").env(), config, config.nodes.at("east-0"));
+  node::LostTime near(world.add_machine("west-0", "west").env(), config, config.nodes.at("west-0"));
+  world.run_for(2s);
+  for (int question = 0; question < 40; ++question) {
+    bool is_answered = false;
+    near.compare([&] { is_answered = true; });
+    world.run_for(67ms);
+    ASSERT_TRUE(is_answered) << question;
+  }
 }
 
 TEST(SourceStatus, HasNoLagOnceEmptyCopiesTurnItAway) {
