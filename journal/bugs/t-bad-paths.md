@@ -111,3 +111,14 @@ It is weak evidence: it showed the bug only by its timing, and passed its own se
 | With writers that wait for their replies, a host at 900 ms or 1.5 s was part of no whole cut. | A host that holds its replies declines nothing, so the leader stopped waiting for it. It now waits on. In one run at 900 ms the lag reached 24 s, as three of five holds were still in vain. 1.5 s was not tried again. |
 | So it was with a leader at 600 ms that had resigned. It kept changing its route, as a direct probe has only 1 s. | Open. |
 | A thin route is not left if no other host writes. | Open. |
+
+## A far host of two (K47)
+
+**Cause.** Neither knew whose network was slow, so neither held its replies, and the whole image stood.
+
+**Fix.** etcd is a third party (`cut/own_network.h`). While its peer is over 250 ms away, a node times a read each second. If three in a row take half the peer's round trip,
+the slow network is its own. A follower then holds for a patient cut, as in a larger site, and a leader gives up the lead.
+
+**Tests.** `FarNodeOfTwo.*`. On real processes, with 600 ms on one of two hosts for 48 s, the lag reached 25 s for the follower and 16 s for the leader, in one run each.
+
+**Left.** A path that is slow between the two hosts only. `AFarHostOfTwoHoldsNoImageBack` has that, as the fake etcd does not share a machine's delay. When it was made to, the lag stayed under 12 s.

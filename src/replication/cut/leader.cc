@@ -127,6 +127,9 @@ Status Leader::on_message(const std::string& node, const env::Message& message) 
 void Leader::on_probe(Session& session, const wire::Probe& probe, std::optional<Nanos> arrived) {
   session.bound_width = Nanos{probe.bound_width()};
   session.lateness = Nanos{probe.lateness()};
+  if (options_.site_nodes.size() == 2 && session.bound_width >= kWidestNearBound) {
+    own_network_.note_far_peer(session.bound_width);
+  }
   on_verdicts(session, probe.verdicts());
   const Nanos now = env_.clock.steady();
   number_due_cuts(now);
@@ -442,8 +445,9 @@ bool Leader::is_out_of_reach() const {
   const bool may_be_slow_all_over =
       own_bound_ > kHopelessBound && rule_holds("a-slow-site-keeps-its-leader");
   if (may_be_slow_all_over && env_.clock.steady() < began_at_ + kTimeForPatience) return false;
-  // Of two nodes, each is as far from the other.
-  const Nanos hopeless = options_.site_nodes.size() == 2 ? kWidestBound : kHopelessBound;
+  // Of two nodes, each is as far from the other, and only etcd can tell which is at fault.
+  const Nanos hopeless =
+      options_.site_nodes.size() == 2 && !own_network_.is_slow() ? kWidestBound : kHopelessBound;
   auto is_hopeless = [&](const auto& entry) {
     return entry.first == options_.node ||
            entry.second.bound_width > (is_odd_one ? std::min(too_wide, hopeless) : hopeless);

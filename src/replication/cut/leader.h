@@ -18,6 +18,7 @@
 #include "cut/cuts.h"
 #include "cut/laggards.h"
 #include "cut/numbering.h"
+#include "cut/own_network.h"
 #include "cut/protocol.h"
 #include "cut/schedule.h"
 #include "cut/tally.h"
@@ -92,6 +93,7 @@ class Leader {
   const Options& options_;
   Nanos own_bound_;
   Nanos began_at_;
+  OwnNetwork own_network_{env_};
   Term term_;
   Schedule schedule_;
   std::vector<std::string> names_;  // Of every shard seen in this term.

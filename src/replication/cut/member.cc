@@ -14,8 +14,8 @@ constexpr int kFarProbesPerRoundTrip = 8;  // Two in the room before a cut.
 constexpr Nanos kDelayAfterRefusal = 1s;
 constexpr Nanos kWakeDelay = 2ms;  // Lets the write land, and bounds the cost of a read-only load.
 
-// Of two nodes, the one with the slow network may be the leader, and the sound one must not pause.
-bool is_too_far_to_hold(const ClockBound& bound, const Options& options) {
+// The one with the slow network may be the leader, and the sound one must not pause.
+bool is_far_of_two(const ClockBound& bound, const Options& options) {
   return options.site_nodes.size() == 2 && bound.is_far() &&
          bound.least_round_trip() > kWidestNearBound;
 }
@@ -103,7 +103,7 @@ void Member::take_news(const wire::ToMember& news, Nanos received) {
   if (exchange) timeline_.add_exchange(*exchange);
   if (news.has_grid()) {
     Grid grid = from_wire(news.grid());
-    if (is_too_far_to_hold(timeline_.bound(), options_)) grid.patient.reset();
+    if (is_far_of_two(timeline_.bound(), options_) && !own_network_.is_slow()) grid.patient.reset();
     timeline_.follow(*term_, grid, news.grid().voids_earlier());
   }
   timeline_.complete();
@@ -147,7 +147,8 @@ void Member::probe() {
   wire::ToLeader message;
   const Nanos width = bound.width(env_.clock.steady()).value_or(0ns);
   if (width > 0ns && leader_.node() != options_.node) last_width_ = width;
-  const bool is_waited_for = is_far && !is_too_far_to_hold(bound, options_);
+  if (is_far_of_two(bound, options_)) own_network_.note_far_peer(bound.least_round_trip());
+  const bool is_waited_for = is_far && (!is_far_of_two(bound, options_) || own_network_.is_slow());
   message.mutable_probe()->set_bound_width(
       std::clamp(width, 0ns, is_waited_for ? Nanos::max() : kWidestNearBound).count());
   message.mutable_probe()->set_is_repeat(is_repeating_);

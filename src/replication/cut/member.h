@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "cut/own_network.h"
 #include "cut/protocol.h"
 #include "cut/timeline.h"
 #include "env/dialer.h"
@@ -57,6 +58,7 @@ class Member {
   std::string logged_reason_;
   std::optional<Nanos> heard_at_;
   Nanos last_width_{};
+  OwnNetwork own_network_{env_};
   std::unique_ptr<env::Timer> probe_timer_;
   std::unique_ptr<env::Timer> wake_timer_;
 

@@ -23,6 +23,38 @@ TEST_P(FarNode, IsPartOfACutAgainAndAgain) {
 
 INSTANTIATE_TEST_SUITE_P(Milliseconds, FarNode, testing::Values(140, 160, 300, 600, 1200, 1900));
 
+// The fake etcd is equally far from both, so each test looks at one of them.
+class FarNodeOfTwo : public testing::TestWithParam<bool> {
+ protected:
+  FarNodeOfTwo() {
+    for (Site::Node& node : site.nodes) {
+      node.options.site_nodes = {"n0", "n1"};
+      node.cuts->retune(node.options);
+    }
+    site.start_load({.mean_gap = 2ms});
+    site.world.run_for(1s);
+    site.nodes[1].machine.timing().network = 600ms;
+    if (is_far_from_etcd) site.world.etcd("east").faults().latency = {300ms, 300ms};
+    site.world.run_for(6s);
+  }
+
+  const bool is_far_from_etcd = GetParam();
+  Site site{2};
+};
+INSTANTIATE_TEST_SUITE_P(FarFromEtcd, FarNodeOfTwo, testing::Bool());
+
+// etcd-tells-which-of-two-is-far
+TEST_P(FarNodeOfTwo, HoldsItsRepliesOnlyIfItsOwnNetworkIsSlow) {
+  EXPECT_EQ(site.whole_cuts_during(20s) > 0, is_far_from_etcd);
+  EXPECT_EQ(site.longest_hold > 20ms, is_far_from_etcd);
+  site.expect_right();
+}
+
+TEST_P(FarNodeOfTwo, GivesUpTheLeadOnlyIfItsOwnNetworkIsSlow) {
+  EXPECT_EQ(site.world.run_until([&] { return site.nodes[0].cuts->is_out_of_reach(); }, 5s),
+            is_far_from_etcd);
+}
+
 OpenCut marked_far_cut() {
   OpenCut cut({Term{1}, 10s}, {1s, 1s, 1s, 2s, 2s, 0s, Nanos::max(), true});
   cut.mark(999ms, 1s, 1s);
