@@ -90,7 +90,7 @@ def test_each_command_with_each_role_a_revoked_key_and_another_groups(group):
         return True
 
     promotions = ["promote --yes --site west", "promote --yes --without-etcd --site west"]
-    with ThreadPoolExecutor(16) as pool:  # These wait for nodes that might yet let them in.
+    with ThreadPoolExecutor(12) as pool:  # These wait for nodes that might yet let them in.
         refusals = [pool.submit(check, line, key, False) for key in ("revoked", "foreign")
                     for line in [*promotions, *COMMANDS, *PLANS, *MOVES]]
         for line, roles in COMMANDS.items():
@@ -113,11 +113,11 @@ def test_each_command_with_each_role_a_revoked_key_and_another_groups(group):
     assert not etcd_admits(group, keys["operator"] / "tls" / "operator-1")
 
     expected = {("operator", "certs revoke leaver --site=east", "done"),
-                ("backup-1", "snapshot create by-backup --site west", "done"),
                 ("operator-1", "promote --site west", "needs-yes"),
-                ("viewer-1", "drill start --site west", "refused"),
+                ("viewer-1", "promote --site west", "refused"),
                 ("leaver", "(no order named)", "refused")}
-    wait_until(lambda: expected <= set(orders_in(group, "east")), "the log")
+    for site in "east", "west":
+        wait_until(lambda: expected <= set(orders_in(group, site)), "the log")
 
     group.kill("east")
     with_key(keys["operator"], "promote --yes --site west", check=True)

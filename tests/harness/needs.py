@@ -4,6 +4,7 @@ NEEDS = {
     # They assert a time or that no node is sick, or their load keeps several cores busy.
     "own_cores": (
         "tests/config/test_members.py::test_a_detached_host_joins_again_under_load",
+        "tests/config/test_roles.py::test_a_revoked_node",
         "tests/disks/test_disks.py::test_full_disk_is_reported",
         "tests/disks/test_hung_disk.py::test_a_new_config",
         "tests/disks/test_mending.py::test_the_audit",

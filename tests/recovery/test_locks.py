@@ -34,6 +34,7 @@ def test_no_order_ends_a_locked_snapshot_early(lab):
         assert "is locked until" in refusal("snapshot", "delete", "held", site="west",
                                             keep_changes=keep_changes)
     wait_until(lambda: lab.tidemark("snapshot", "delete", "brief", site="west"), "a lock's end")
+    wait_until(lambda: not lab.tidemark("snapshot", "list", site="west").stderr, "both copies")
     shard = next(iter(lab.status("east")["shards"]))
     key, service = lab.dir / "tls" / "operator", f"history/{shard}".encode()
     state = ask(lab, key, b"\x08\x01\xb0\x01\x01", service)  # A listing, and then a deletion.

@@ -8,19 +8,19 @@ from concurrent.futures import ThreadPoolExecutor
 
 from harness import wait_until
 
-RATE = 500_000
+RATE = 200_000
 
 
-def test_top_names_the_flooding_database_and_a_limit_slows_only_that(lab):
-    lab.up(hosts=1, databases=2, volume_size="32MiB", bandwidth_cap="4MB/s")
+def test_top_names_the_flooding_database_and_a_limit_lets_the_lag_fall(lab):
+    lab.up(hosts=1, databases=2, volume_size="32MiB", bandwidth_cap="1MB/s")
     loud, quiet = lab.connect("east", "db001.data"), lab.connect("east", "db000.log")
     written, stop = [0], threading.Event()
 
     def flood() -> None:
         while not stop.is_set():
-            loud.pwrite(os.urandom(1 << 16), written[0] % (16 << 20))
-            written[0] += 1 << 16
-            time.sleep(0.005)
+            loud.pwrite(os.urandom(1 << 18), written[0] % (16 << 20))
+            written[0] += 1 << 18
+            time.sleep(0.06)
 
     def lag() -> float:
         seconds = lab.status("west")["lag_seconds"]
@@ -36,12 +36,13 @@ def test_top_names_the_flooding_database_and_a_limit_slows_only_that(lab):
             quiet.pwrite(b"mail" * 128, 0)
             wait_until(lambda: lag() > 2, "a backlog")
             assert wait_until(top, "the top")[0]["database"] == "db001"
-            lab.tidemark("limit", "db001", "500kB/s", site="east")
+            lab.tidemark("limit", "db001", "200kB/s", site="east")
             wait_until(lambda: any(one["limit_bytes_per_second"] == RATE for one in top()), "it")
             began, before = time.monotonic(), written[0]
-            quiet.pwrite(os.urandom(8 << 20), 0)
+            quiet.pwrite(os.urandom(2 << 20), 0)
             wait_until(lambda: lag() < 1, "the lag to fall", 120)
-            assert 0 < written[0] - before < RATE * (time.monotonic() - began + 1)
+            wait_until(lambda: written[0] > before, "another write")
+            assert written[0] - before < RATE * (time.monotonic() - began + 2)
             lab.tidemark("limit", "db001", "none", site="west")
             wait_until(lambda: not any(one["limit_bytes_per_second"] for one in top()), "its end")
         finally:

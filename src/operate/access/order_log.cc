@@ -1,8 +1,10 @@
 #include "access/order_log.h"
 
+#include <fmt/ranges.h>
 #include <xxhash.h>
 
 #include <algorithm>
+#include <sstream>
 
 namespace tidemark::access {
 namespace {
@@ -10,13 +12,24 @@ namespace {
 constexpr std::size_t kMostWordBytes = 400;
 constexpr std::size_t kMostErrorBytes = 200;
 constexpr std::size_t kMostNameBytes = 100;
+constexpr std::size_t kMostHosts = 8;
 constexpr std::size_t kMostEntryBytes = 2 * kKiB;
 constexpr Nanos kMostClockError = 5min;
 
 std::uint64_t hash_of(ByteView bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+// A command may reach the two sites from two addresses.
+Bytes both_hosts(const Bytes& a, const Bytes& b) {
+  std::set<Bytes> hosts;
+  std::istringstream words(a + " " + b);
+  for (Bytes host; words >> host;) hosts.insert(host);
+  while (hosts.size() > kMostHosts) hosts.erase(std::prev(hosts.end()));
+  return fmt::to_string(fmt::join(hosts, " "));
+}
+
 // The earlier time, and any outcome.
 proto::Entry merged(proto::Entry a, const proto::Entry& b) {
+  if (a.host() != b.host()) a.set_host(both_hosts(a.host(), b.host()));
   a.set_unix_ms(std::min(a.unix_ms(), b.unix_ms()));
   if (std::tie(b.outcome(), b.error()) > std::tie(a.outcome(), a.error())) {
     a.set_outcome(b.outcome());
@@ -32,11 +45,11 @@ proto::Entry entry_of(const os::Gate::Visit& visit, Nanos wall) {
   proto::Entry entry;
   entry.set_key(visit.key.name);
   entry.set_role(std::string(pki::role_name(visit.key.role)));
-  entry.set_host(visit.host);
   proto::Errand errand;
   const std::int64_t now = wall / 1ms;
   entry.set_is_visit(visit.errand.empty() || !errand.ParseFromString(visit.errand));
   if (entry.is_visit()) {
+    entry.set_host(visit.host);  // Each has an entry of its own.
     errand.Clear();
     errand.set_id(OrderLog::day_of(now));
     errand.set_unix_ms(now - now % (1min / 1ms));
@@ -47,6 +60,7 @@ proto::Entry entry_of(const os::Gate::Visit& visit, Nanos wall) {
   entry.set_words(errand.words().substr(0, kMostWordBytes));
   entry.set_login(errand.login().substr(0, kMostNameBytes));
   entry.set_id(hash_of(fmt::format("{} {}", errand.id(), entry.SerializeAsString())));
+  entry.set_host(visit.host);
   const std::int64_t slack = kMostClockError / 1ms;
   const bool is_timely = errand.unix_ms() >= now - slack && errand.unix_ms() <= now + slack;
   entry.set_unix_ms(is_timely ? errand.unix_ms() : now);

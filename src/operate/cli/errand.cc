@@ -75,7 +75,7 @@ void tell_outcome(config::Config config, const std::string& identity, std::strin
   std::optional<access::Canvass> canvass;
   os::await<access::Canvass::Answers>(**runtime, [&](auto done) {
     canvass.emplace((*runtime)->loop(), (*runtime)->network(), nodes, access::proto::Request(),
-                    access::Canvass::Terms{.patience = 1s, .after_the_first = 20ms}, done);
+                    access::Canvass::Terms{.patience = 5s, .after_the_first = 20ms}, done);
   });
 }
 

@@ -66,6 +66,11 @@ Connection::Heard Connection::heard() const {
   return loan_ ? loan_->before : Heard{tls_->bytes_heard(), tls_->arrival()};
 }
 
+void Connection::answer() {
+  if (transport_.gate != nullptr) caller_host_ = host_at_other_end(socket_->descriptor());
+  start_tls(TlsStream::Side::kAcceptor);
+}
+
 void Connection::start_tls(TlsStream::Side side) {
   tls_ = std::make_shared<TlsStream>(transport_.identity.context().get(), socket_->descriptor(),
                                      side, transport_.clock);
@@ -123,8 +128,7 @@ Status Connection::check_peer() {
   if (transport_.gate == nullptr) return {};
   auto pass = transport_.gate->let_in(*subject, socket_->descriptor());
   if (!pass && pass.error().code == EACCES && !dialled_) {
-    transport_.gate->note(
-        {*subject, host_at_other_end(socket_->descriptor()), {}, pass.error().message});
+    transport_.gate->note({*subject, caller_host_, {}, pass.error().message});
   }
   TRY(pass);
   pass_ = std::move(*pass);
@@ -132,7 +136,7 @@ Status Connection::check_peer() {
 }
 
 void Connection::note_visit(const Bytes& errand) {
-  if (pass_) transport_.gate->note({pass_->key, host_at_other_end(socket_->descriptor()), errand});
+  if (pass_) transport_.gate->note({pass_->key, caller_host_, errand});
 }
 
 void Connection::set_bulk(Congestion congestion) {

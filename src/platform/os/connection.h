@@ -60,7 +60,7 @@ class Connection {
   // TLS takes far more memory than a socket, so an accepted one gets it only by answer(). Call that
   // once the caller has spoken.
   void when_called_on(Callback<> spoken) { socket_->when_readable(std::move(spoken)); }
-  void answer() { start_tls(TlsStream::Side::kAcceptor); }
+  void answer();
 
   void hand_to(Owner& owner) { owner_ = &owner; }
   // Leaves little unsent in the kernel, where no other stripe can take it.
@@ -136,6 +136,7 @@ class Connection {
   Owner* owner_;
   std::optional<std::string> dialled_;
   env::Peer peer_;
+  std::string caller_host_;  // The socket forgets it once the caller has gone.
   // A loan is of these three, and may outlast the connection.
   std::shared_ptr<Socket> socket_;
   std::shared_ptr<TlsStream> tls_;

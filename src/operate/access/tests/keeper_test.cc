@@ -158,7 +158,7 @@ TEST(OrderLog, TheOldestDaysGoAndAreNotTakenBack) {
   EXPECT_FALSE(log.take(entry_at(0, "alice", 0h)));
 }
 
-TEST(OrderLog, NodesAgreeOnAnOrderThatEndsTheNextDay) {
+TEST(OrderLog, NodesAgreeOnAnOrderThatEndsTheNextDayAndFromAnotherAddress) {
   os::Gate::Visit visit{{.name = "alice"}, "192.0.2.1"};
   proto::Errand errand;
   errand.set_id(7);
@@ -167,6 +167,7 @@ TEST(OrderLog, NodesAgreeOnAnOrderThatEndsTheNextDay) {
   const proto::Entry begun = entry_of(visit, 23h);
   errand.set_outcome("done");
   visit.errand = errand.SerializeAsString();
+  visit.host = "198.51.100.1";
   const proto::Entry ended = entry_of(visit, 26h);
   OrderLog one({});
   OrderLog other({});
@@ -175,6 +176,7 @@ TEST(OrderLog, NodesAgreeOnAnOrderThatEndsTheNextDay) {
   ASSERT_EQ(other.days().size(), 1);
   EXPECT_EQ(one.days().at(0).hash, other.days().at(0).hash);
   EXPECT_EQ(other.days().at(0).entries.at(begun.id()).outcome(), "done");
+  EXPECT_EQ(other.days().at(0).entries.at(begun.id()).host(), "192.0.2.1 198.51.100.1");
 }
 
 }  // namespace
