@@ -39,7 +39,7 @@ COMMANDS = {
 PLANS = ["promote --site west", "rejoin --site east", "confirm --site east", "detach --site west",
          "attach --site east", "restore --site east", "salvage --site east",
          "rollback db000 --to kept --site east", "restore-backup . --site east"]
-MOVES = ["switchover --site west", "move east-0 --site east"]
+MOVES = ["switchover --site west", "move east-0 --site east", "drain west-0 --site west"]
 
 
 def issue(folder: Path, name: str, role: str) -> Path:
@@ -150,6 +150,21 @@ def test_a_revocation_outlasts_an_outage_empty_disks_and_an_empty_etcd(lab):
     assert "leaver (operator)" in lab.tidemark("log", site="west").stdout
 
     with_key(issue(lab.dir, "leaver", "viewer"), "config --site east", check=True)
+
+
+def test_a_move_by_a_key_that_is_then_revoked_reaches_a_node_that_was_away(lab):
+    lab.up(hosts=3, standby_nodes=3, volume_size="8MiB")
+    lab.wait_until_replicated()
+    leaver, viewer = issue(lab.dir, "leaver", "operator"), issue(lab.dir, "screen", "viewer")
+    lab.stop("west-0")
+    line = "drain west-0 --site west --yes"
+    with_key(leaver, line, check=True)
+    lab.tidemark("certs", "revoke", "leaver", site="west")
+    lab.start("west-0")
+    wait_until(lambda: not list(lab.dir.glob("data/west-0/shards/**/volumes")), "the deletion")
+    wait_until(lambda: with_key(viewer, "status --check --max-lag 1h --site west").stdout
+               .startswith(("OK", "WARNING")), "a viewer to find the copies")
+    wait_until(lambda: ("leaver", line, "done") in orders_in(lab, "west"), "the log")
 
 
 def test_a_revoked_node_stops_until_it_has_a_new_key(group):

@@ -121,7 +121,7 @@ def test_a_host_of_each_site_is_drained_and_removed_and_a_database_goes_to_any(l
                        for site in ("west", "east"))
         wait_until(lambda: not list(lab.dir.glob("data/*st-0/shards/**/volumes")), "the deletion")
         lab.stop("east-0", "west-0")
-        for home, shard, site in re.findall(r"make (\S+) or \S+ the home of (\w+) in (\w+)", said):
+        for home, shard, site in re.findall(r"make (\S+) the home of (\w+) in (\w+)", said):
             edit(lab, rf'(\[shards\.{shard}\]\nhome = .*?){site}-0', rf"\g<1>{home}")
         for node in "east-0", "west-0":
             remove_table(lab, f"nodes.{node}")

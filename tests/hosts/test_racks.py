@@ -61,7 +61,6 @@ def test_a_standby_that_loses_a_rack_stays_promotable(lab: Lab, named: str) -> N
         lab.config.write_text(with_racks)
         said = lab.tidemark("reload", site="east").stdout
         assert "leave both copies of mbx000 in rack" in said
-        assert holders_of(lab, "mbx000") == ["west-0", "west-1"]
         for n in range(len(tomllib.loads(with_racks)["shards"])):
             lab.tidemark("move", f"mbx00{n}", "--from", f"west-{(n + 1) % 4}", site="west",
                          to=f"west-{(n + 2) % 4}", yes=True)

@@ -170,7 +170,7 @@ bool raise_by_signed(env::Network& network, Rosters& rosters, const Rosters& new
   for (const Roster& roster : news.all()) {
     const Roster* known = find_roster(rosters, roster.site(), roster.shard());
     if (known != nullptr && !outranks(roster, *known)) continue;
-    // The certificate may have expired since the order.
+    // The authority may have been replaced since the order.
     const bool is_known_order = known != nullptr && terms_of(*known) == terms_of(roster) &&
                                 known->warrant() == roster.warrant() &&
                                 Roster::Stage_IsValid(roster.stage());

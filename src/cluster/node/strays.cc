@@ -101,8 +101,12 @@ Result<Strays::Folder> Strays::inspect(env::Disk& disk, const std::string& folde
   const auto shelf =
       history::Shelf::read({disk, folder + history::kLogFolder}, folder + history::kShelfFile);
   TRY(shelf.stored);
+  auto is_left = [&](const history::proto::PastVolume& volume) {
+    return std::ranges::count(shard.volumes, volume.name(), &config::Volume::name) > 0;
+  };
   for (const history::proto::NamedSnapshot& about : shelf.stored->all()) {
-    if (about.ended_because().empty() && !about.is_deleted() && !about.keeps_only_changes()) {
+    if (about.ended_because().empty() && !about.is_deleted() && !about.keeps_only_changes() &&
+        std::ranges::any_of(about.volumes(), is_left)) {
       found.snapshots[about.id()] = about.name();
     }
   }
@@ -151,7 +155,7 @@ void Strays::ask_members(Folders folders) {
       const std::string reason = why_it_stays(shard, folder, answers);
       reason.empty() ? needless.push_back(shard) : void(reasons_[shard] = reason);
     }
-    needless.empty() ? end_look() : drop(std::move(needless));
+    needless.empty() ? end_look() : drop(needless);
     survey_.reset();
   });
 }
@@ -189,7 +193,7 @@ std::string Strays::why_it_stays(const std::string& shard, const Folder& folder,
 }
 
 // The next look empties the bin, which may take long.
-void Strays::drop(std::vector<std::string> shards) {
+void Strays::drop(const std::vector<std::string>& shards) {
   is_dropping_ = true;
   worker_->compute(
       [&disk = env_.disk, self = self_, shards]() -> Status {

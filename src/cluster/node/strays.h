@@ -36,7 +36,7 @@ class Strays {
   void ask_members(Folders folders);
   std::string why_it_stays(const std::string& shard, const Folder& folder,
                            const status::Answers& answers);
-  void drop(std::vector<std::string> shards);
+  void drop(const std::vector<std::string>& shards);
   void end_look();
 
   env::Env env_;

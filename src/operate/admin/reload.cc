@@ -59,7 +59,7 @@ class Reload {
         file_(file),
         read_lagging_files_(read_lagging_files),
         find_lost_past_(find_lost_past),
-        options_(options),
+        options_(std::move(options)),
         lines_(desk.env()) {}
 
   Status run(const std::function<env::Etcd&(const std::string&)>& etcd_of) {

@@ -4,6 +4,7 @@
 #include "cli/output.h"
 #include "config/quantity.h"
 #include "devices/release.h"
+#include "group/placement.h"
 
 namespace tidemark::cli {
 namespace {
@@ -91,14 +92,17 @@ Status follow_plan(Session& session, admin::MovePlan& plan, const Options& optio
 }
 
 // The file must name another home for each shard whose home is to be removed.
-void advise_on_homes(const Session& session, const std::vector<std::string>& drained) {
+void advise_on_homes(Session& session, const std::vector<std::string>& drained) {
   const std::string& site = session.site();
+  const wire::Epoch epoch = session.look_at(site).epoch;
   fmt::print("To remove {}: stop it, take it out of the file, and run `tidemark reload`.\n",
              drained.size() == 1 ? drained.front() : "one of them");
   for (const auto& [name, shard] : session.config().shards) {
     if (std::ranges::count(drained, shard.home.at(site)) == 0) continue;
-    fmt::print("In that file, make {} the home of {} in {}.\n",
-               fmt::join(session.config().copies_of(shard, site), " or "), name, site);
+    const std::string& home = epoch.source_site() == site
+                                  ? group::Placement(session.config(), epoch, shard).owner()
+                                  : config::home_of(shard, site);
+    fmt::print("In that file, make {} the home of {} in {}.\n", home, name, site);
   }
 }
 

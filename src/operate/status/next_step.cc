@@ -63,7 +63,7 @@ Voice voice_of(const std::string& name, const std::string& shard, std::uint64_t 
 SnapshotNames snapshots_of(const Voice& voice) {
   SnapshotNames names;
   for (const History::Snapshot& one : voice.copy->history().snapshots()) {
-    names[one.id()] = one.name();
+    if (!one.volumes().empty()) names[one.id()] = one.name();  // Else they were all removed.
   }
   return names;
 }

@@ -348,7 +348,11 @@ std::string HistoryService::snapshot_problem() const {
 void HistoryService::describe_problems(admin::proto::ShardStatus& status) const {
   shelf_->describe(status);
   leveller_->describe(status);
-  if (!config::seats_of(config_.shards.at(shard_), config_.nodes.at(node_).site).extra.empty()) {
+  const std::string& extra =
+      config::seats_of(config_.shards.at(shard_), config_.nodes.at(node_).site).extra;
+  // A move waits on this answer. A copy that left and joins again may have stayed open throughout.
+  if (extra == node_) leveller_->look_soon();
+  if (!extra.empty()) {
     const std::vector<proto::Point> points = window_->points();
     const auto oldest =
         std::ranges::find_if(points, [](auto& one) { return one.evicted().empty(); });

@@ -187,6 +187,31 @@ TEST(CopyMove, SnapshotsAndPointsGoAlongInBothSites) {
   EXPECT_OK(rig.settle());
 }
 
+TEST(CopyMove, ASnapshotWhoseVolumesWereAllRemovedHoldsNothingUp) {
+  Rig rig;
+  ASSERT_OK(rig.start());
+  auto reload = [&](const config::Config& file) -> Status {
+    rig.edit(file);
+    admin::Desk desk = rig.desk();
+    TRY(rig.hosts().reload(desk));
+    return rig.settle();
+  };
+  const config::Config without = rig.config();
+  config::Config with = without;
+  with.shards.at("s0").volumes.push_back({"spare.data", 128 * kKiB, "spare"});
+  ASSERT_OK(reload(with));
+  rig.run_for(3s);
+  {
+    inspect::SiteSnapshots snapshots(rig.console("west").env(), rig.config(), "west");
+    ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>(
+        [&](auto done) { snapshots.create({.name = "kept", .databases = {"spare"}}, done); }));
+  }
+  rig.traffic().client("east", "spare.data").stay_away();
+  rig.run_for(1s);
+  ASSERT_OK(reload(without));
+  EXPECT_OK(rig.move_copy("west-0", "west-3"));
+}
+
 TEST(CopyMove, AnOwnerThatIsLostAtAnyMomentOfTheSwitchIsSucceeded) {
   for (const Nanos delay : {0us, 300us, 1000us, 3000us, 10'000us, 100'000us}) {
     SCOPED_TRACE(delay.count());
@@ -265,6 +290,20 @@ TEST(CopyMove, ALeaverThatAPromotionChoseAsTheMoveEndedComesBack) {
   ASSERT_OK(rig.desk().order("west", order));
   EXPECT_OK(rig.await_serving("west-0"));
   EXPECT_THAT(rig.seats("west").members, ElementsAre("west-0", "west-1"));
+}
+
+TEST(CopyMove, AnOldHomeThatMissedItsMoveDoesNotServeAfterAPromotion) {
+  Rig rig;
+  ASSERT_OK(rig.start());
+  rig.network().isolate("west-0");
+  ASSERT_OK(rig.move_copy("west-0", "west-3"));
+  cut_power(rig, "east");
+  rig.network().heal_all();
+  rig.console("west").begin_promotion();
+  for (const Nanos end = rig.world().now() + 10s; rig.world().now() < end; rig.run_for(5ms)) {
+    ASSERT_FALSE(rig.serves("west-0"));
+  }
+  EXPECT_OK(rig.read_back("west"));
 }
 
 TEST(CopyMove, TheStandbyAdmitsAnHeirThatJoinedInAnOutage) {
