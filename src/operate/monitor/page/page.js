@@ -100,6 +100,11 @@ function drawShard(shard) {
   return element('tr', {}, ...cells.map((text) => element('td', {}, text)));
 }
 
+function drawWriter(writer) {
+  const cells = [writer.database, rate(writer.rate), writer.limit ? rate(writer.limit) : 'none'];
+  return element('tr', {}, ...cells.map((text) => element('td', {}, text)));
+}
+
 function describeStanding(now) {
   const survival = `Machines: ${now.survival}.`;
   const mirrored = now.mirrored === null ? '' : `, mirrored shards ${now.mirrored}`;
@@ -134,6 +139,9 @@ function draw(outlook, points, excuse) {
   drawChart('lag', now.lag, describeLag(now), series(1), duration, 0.1);
   drawChart('backlog', now.backlog, now.progress, series(2), size, 1e6);
   drawChart('link', now.wire, describeLink(now), series(3), rate, 1e6);
+  const writers = now.writers ?? [];
+  find('#writers').hidden = writers.length === 0;
+  find('#writers tbody').replaceChildren(...writers.map(drawWriter));
   find('#sites').replaceChildren(...now.sites.map(drawSite));
   find('#shards').hidden = now.shards.length === 0;
   find('#shards tbody').replaceChildren(...now.shards.map(drawShard));
