@@ -166,14 +166,15 @@ TEST(CopyMove, SnapshotsAndPointsGoAlongInBothSites) {
   {
     inspect::SiteSnapshots snapshots(rig.console("west").env(), rig.config(), "west");
     ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>(
-        [&](auto done) { snapshots.create({.name = "kept"}, done); }));
+        [&](auto done) { snapshots.create({.name = "kept", .lock = 1h}, done); }));
   }
   rig.run_for(3s);
   const Nanos reach{rig.history_on("west-0").reach_ns()};
   ASSERT_GT(reach, 5s);
   ASSERT_OK(rig.drain("west", {"west-0", "west-1"}));
   for (const char* node : {"west-2", "west-3"}) {
-    EXPECT_EQ(rig.history_on(node).snapshots_size(), 1);
+    ASSERT_EQ(rig.history_on(node).snapshots_size(), 1);
+    EXPECT_TRUE(rig.history_on(node).snapshots(0).is_locked());
     EXPECT_GE(Nanos{rig.history_on(node).reach_ns()}, reach);
   }
   for (const char* node : {"west-0", "west-1"}) ASSERT_OK(rig.await_deletion(node));
