@@ -14,6 +14,24 @@ std::uint64_t number_in(const auto& numbers, const std::string& shard) {
   return found == numbers.end() ? 0 : found->second;
 }
 
+std::set<std::string> awaited_owners(const Copy& copy, const proto::Renaming& renaming,
+                                     const auto& partners) {
+  std::set<std::string> owners;
+  for (const std::string& partner : renaming.awaited()) {
+    if (!partners.contains(partner)) continue;
+    const config::Shard& shard = copy.config.shards.at(partner);
+    owners.insert(group::Placement(copy.config, copy.record.epoch(), shard).owner());
+  }
+  return owners;
+}
+
+std::set<std::string> nodes_in(const status::Answers& answers) {
+  std::set<std::string> nodes;
+  for (const auto& [node, answer] : answers.nodes) nodes.insert(node);
+  for (const auto& [node, reason] : answers.silent) nodes.insert(node);
+  return nodes;
+}
+
 }  // namespace
 
 Renaming::Renaming(Copy& copy)
@@ -64,7 +82,8 @@ std::optional<std::set<std::string>> Renaming::follow() {
     unstored_.insert(volumes->begin(), volumes->end());
     ++stores_under_way_;
   }
-  ask_partners();
+  // At a promoted site the record changes with each commit, and a new survey may take longer.
+  volumes || !survey_ ? ask_partners() : survey_->learn(copy_.record);
   return volumes;
 }
 
@@ -79,14 +98,9 @@ void Renaming::cancel() {
 
 void Renaming::ask_partners() {
   cancel();
-  std::vector<std::string> owners;
-  for (const auto& [partner, shared] : shared_with_) {
-    if (!awaits(partner)) continue;
-    const config::Shard& shard = copy_.config.shards.at(partner);
-    owners.push_back(group::Placement(copy_.config, copy_.record.epoch(), shard).owner());
-  }
+  const std::set<std::string> owners = awaited_owners(copy_, stored(), shared_with_);
   if (owners.empty()) return;
-  survey_.emplace(copy_.env, owners, copy_.record);
+  survey_.emplace(copy_.env, std::vector(owners.begin(), owners.end()), copy_.record);
   timer_->set(0ns);
 }
 
@@ -99,7 +113,11 @@ void Renaming::on_answers(const status::Answers& answers) {
       if (number_in(shard.renamed_for(), copy_.shard.name) >= number) awaited.erase(shard.name());
     }
   }
-  if (std::ssize(awaited) == stored().awaited_size()) return timer_->set(kAskInterval);
+  if (std::ssize(awaited) == stored().awaited_size()) {
+    // A reload may have changed whom to ask.
+    const bool is_aimed = nodes_in(answers) == awaited_owners(copy_, stored(), shared_with_);
+    return is_aimed ? timer_->set(kAskInterval) : ask_partners();
+  }
   copy_.disk.state().mutable_renaming()->mutable_awaited()->Assign(awaited.begin(), awaited.end());
   copy_.disk.save_state([] {});
   ask_partners();

@@ -243,6 +243,35 @@ TEST(CopyMove, APromotionAtAnyMomentOfTheSwitchLeavesTheShardServed) {
   }
 }
 
+TEST(CopyMove, OneThatAPromotionHoldsUpHindersNoHandoverBeforeTheRejoin) {
+  for (const Roster::Stage stage : {Roster::FILLING, Roster::SWITCHED}) {
+    SCOPED_TRACE(stage);
+    Rig rig;
+    ASSERT_OK(rig.start());
+    ASSERT_OK(rig.catch_up());
+    bool has_begun = false;
+    rig.at_stage("west", stage, 0ms, [&] {
+      cut_power(rig, "east");
+      rig.console("west").begin_promotion();
+      has_begun = true;
+    });
+    ASSERT_OK(rig.order_copy("west-1", "west-3"));
+    ASSERT_OK(rig.await("the promotion", [&] { return has_begun; }));
+    ASSERT_OK(rig.await_command("west"));
+    ASSERT_OK(rig.await_movable());
+    ASSERT_EQ(rig.waits_for("west"), "the other site has yet to rejoin");
+    EXPECT_EQ(rig.drain("west", {"west-0"}).error().message,
+              "no copy moves until site east has rejoined");
+    rig.machine("west-0").kill();
+    ASSERT_OK(rig.await_serving(stage == Roster::FILLING ? "west-1" : "west-3", "s0", 6s));
+    rig.hosts().start_the_dead();
+    rig.run_for(3s);
+    ASSERT_OK(rig.rejoin("east"));
+    EXPECT_OK(rig.await_the_end("west"));
+    EXPECT_OK(rig.settle());
+  }
+}
+
 TEST(CopyMove, ALeaverThatAPromotionChoseAsTheMoveEndedComesBack) {
   Rig rig;
   ASSERT_OK(rig.start());

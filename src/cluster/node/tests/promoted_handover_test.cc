@@ -223,6 +223,32 @@ TEST(HandoverBeforeTheRejoin, TakesNoLongerWhileAnotherHostStopsTheCuts) {
   EXPECT_OK(rig.rejoin_and_fail_back());
 }
 
+// On a busy host, an answer may take longer than a commit.
+TEST(HandoverBeforeTheRejoin, AwaitsItsPartnersAnswersThroughTheCommits) {
+  simulator::Shape shape = kThreeHosts;
+  shape.east_nodes = 3;
+  shape.is_split = true;
+  Promoted rig(shape);
+  ASSERT_OK(rig.fail_over());
+  bool is_deaf = true;
+  int answers = 0;
+  rig.network().tap([&](const fake::Network::Route& route, env::Message& message) {
+    if (!route.is_reply || route.to != "west-1" || route.service != status::kService) return;
+    ++answers;
+    if (is_deaf) message.head = "?";
+  });
+  ASSERT_OK(rig.order());
+  ASSERT_OK(rig.await_serving("west-1"));
+  ASSERT_OK(rig.await_commits());
+  EXPECT_LT(answers, 10);
+
+  auto is_released = [&] { return rig.status_on("west-1")->awaited_shards().empty(); };
+  ASSERT_FALSE(is_released());
+  is_deaf = false;
+  rig.network().reset("west-1");
+  EXPECT_OK(rig.await("its partners", is_released, 3s));
+}
+
 TEST(HandoverBeforeTheRejoin, InASiteOfTwoMovesAndAfterALossAwaitsTheOperator) {
   Promoted rig(with([](auto& shape) {
     shape.west_nodes = shape.shards = 2;
