@@ -247,6 +247,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N200: after half a rollback, `rejoin` called a sound disk old](bugs/half-a-rollback-passes-for-an-old-disk.md)
 - [Half a rollback could be served, and its snapshots lost](bugs/half-a-rollback.md)
 - [`status` promised handovers that a lost host did not get (N21, N98)](bugs/handover-promised-before-mirrors.md)
+- [After a handover at a promoted site, split databases stayed down](bugs/heir-asks-anew-at-each-commit.md)
 - [N157: an heir that was still applying trims never served](bugs/heir-hangs-after-many-trims.md)
 - [A full history passed `history.size` between two checks](bugs/history-passes-its-size.md)
 - [Seven holes beside the vote](bugs/holes-beside-the-vote.md)
