@@ -166,14 +166,15 @@ TEST(CopyMove, SnapshotsAndPointsGoAlongInBothSites) {
   {
     inspect::SiteSnapshots snapshots(rig.console("west").env(), rig.config(), "west");
     ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>(
-        [&](auto done) { snapshots.create({.name = "kept"}, done); }));
+        [&](auto done) { snapshots.create({.name = "kept", .lock = 1h}, done); }));
   }
   rig.run_for(3s);
   const Nanos reach{rig.history_on("west-0").reach_ns()};
   ASSERT_GT(reach, 5s);
   ASSERT_OK(rig.drain("west", {"west-0", "west-1"}));
   for (const char* node : {"west-2", "west-3"}) {
-    EXPECT_EQ(rig.history_on(node).snapshots_size(), 1);
+    ASSERT_EQ(rig.history_on(node).snapshots_size(), 1);
+    EXPECT_TRUE(rig.history_on(node).snapshots(0).is_locked());
     EXPECT_GE(Nanos{rig.history_on(node).reach_ns()}, reach);
   }
   for (const char* node : {"west-0", "west-1"}) ASSERT_OK(rig.await_deletion(node));
@@ -265,6 +266,35 @@ TEST(CopyMove, APromotionAtAnyMomentOfTheSwitchLeavesTheShardServed) {
       EXPECT_OK(rig.await_the_end("west"));
       EXPECT_OK(rig.settle());
     }
+  }
+}
+
+TEST(CopyMove, OneThatAPromotionHoldsUpHindersNoHandoverBeforeTheRejoin) {
+  for (const Roster::Stage stage : {Roster::FILLING, Roster::SWITCHED}) {
+    SCOPED_TRACE(stage);
+    Rig rig;
+    ASSERT_OK(rig.start());
+    ASSERT_OK(rig.catch_up());
+    bool has_begun = false;
+    rig.at_stage("west", stage, 0ms, [&] {
+      cut_power(rig, "east");
+      rig.console("west").begin_promotion();
+      has_begun = true;
+    });
+    ASSERT_OK(rig.order_copy("west-1", "west-3"));
+    ASSERT_OK(rig.await("the promotion", [&] { return has_begun; }));
+    ASSERT_OK(rig.await_command("west"));
+    ASSERT_OK(rig.await_movable());
+    ASSERT_EQ(rig.waits_for("west"), "the other site has yet to rejoin");
+    EXPECT_EQ(rig.drain("west", {"west-0"}).error().message,
+              "no copy moves until site east has rejoined");
+    rig.machine("west-0").kill();
+    ASSERT_OK(rig.await_serving(stage == Roster::FILLING ? "west-1" : "west-3", "s0", 6s));
+    rig.hosts().start_the_dead();
+    rig.run_for(3s);
+    ASSERT_OK(rig.rejoin("east"));
+    EXPECT_OK(rig.await_the_end("west"));
+    EXPECT_OK(rig.settle());
   }
 }
 
