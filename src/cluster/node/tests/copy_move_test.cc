@@ -166,14 +166,15 @@ TEST(CopyMove, SnapshotsAndPointsGoAlongInBothSites) {
   {
     inspect::SiteSnapshots snapshots(rig.console("west").env(), rig.config(), "west");
     ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>(
-        [&](auto done) { snapshots.create({.name = "kept"}, done); }));
+        [&](auto done) { snapshots.create({.name = "kept", .lock = 1h}, done); }));
   }
   rig.run_for(3s);
   const Nanos reach{rig.history_on("west-0").reach_ns()};
   ASSERT_GT(reach, 5s);
   ASSERT_OK(rig.drain("west", {"west-0", "west-1"}));
   for (const char* node : {"west-2", "west-3"}) {
-    EXPECT_EQ(rig.history_on(node).snapshots_size(), 1);
+    ASSERT_EQ(rig.history_on(node).snapshots_size(), 1);
+    EXPECT_TRUE(rig.history_on(node).snapshots(0).is_locked());
     EXPECT_GE(Nanos{rig.history_on(node).reach_ns()}, reach);
   }
   for (const char* node : {"west-0", "west-1"}) ASSERT_OK(rig.await_deletion(node));
@@ -185,6 +186,31 @@ TEST(CopyMove, SnapshotsAndPointsGoAlongInBothSites) {
   for (const char* node : {"west-0", "west-1"}) EXPECT_EQ(rig.history_on(node).snapshots_size(), 1);
   for (const char* node : {"west-2", "west-3"}) ASSERT_OK(rig.await_deletion(node));
   EXPECT_OK(rig.settle());
+}
+
+TEST(CopyMove, ASnapshotWhoseVolumesWereAllRemovedHoldsNothingUp) {
+  Rig rig;
+  ASSERT_OK(rig.start());
+  auto reload = [&](const config::Config& file) -> Status {
+    rig.edit(file);
+    admin::Desk desk = rig.desk();
+    TRY(rig.hosts().reload(desk));
+    return rig.settle();
+  };
+  const config::Config without = rig.config();
+  config::Config with = without;
+  with.shards.at("s0").volumes.push_back({"spare.data", 128 * kKiB, "spare"});
+  ASSERT_OK(reload(with));
+  rig.run_for(3s);
+  {
+    inspect::SiteSnapshots snapshots(rig.console("west").env(), rig.config(), "west");
+    ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>(
+        [&](auto done) { snapshots.create({.name = "kept", .databases = {"spare"}}, done); }));
+  }
+  rig.traffic().client("east", "spare.data").stay_away();
+  rig.run_for(1s);
+  ASSERT_OK(reload(without));
+  EXPECT_OK(rig.move_copy("west-0", "west-3"));
 }
 
 TEST(CopyMove, AnOwnerThatIsLostAtAnyMomentOfTheSwitchIsSucceeded) {
@@ -243,6 +269,35 @@ TEST(CopyMove, APromotionAtAnyMomentOfTheSwitchLeavesTheShardServed) {
   }
 }
 
+TEST(CopyMove, OneThatAPromotionHoldsUpHindersNoHandoverBeforeTheRejoin) {
+  for (const Roster::Stage stage : {Roster::FILLING, Roster::SWITCHED}) {
+    SCOPED_TRACE(stage);
+    Rig rig;
+    ASSERT_OK(rig.start());
+    ASSERT_OK(rig.catch_up());
+    bool has_begun = false;
+    rig.at_stage("west", stage, 0ms, [&] {
+      cut_power(rig, "east");
+      rig.console("west").begin_promotion();
+      has_begun = true;
+    });
+    ASSERT_OK(rig.order_copy("west-1", "west-3"));
+    ASSERT_OK(rig.await("the promotion", [&] { return has_begun; }));
+    ASSERT_OK(rig.await_command("west"));
+    ASSERT_OK(rig.await_movable());
+    ASSERT_EQ(rig.waits_for("west"), "the other site has yet to rejoin");
+    EXPECT_EQ(rig.drain("west", {"west-0"}).error().message,
+              "no copy moves until site east has rejoined");
+    rig.machine("west-0").kill();
+    ASSERT_OK(rig.await_serving(stage == Roster::FILLING ? "west-1" : "west-3", "s0", 6s));
+    rig.hosts().start_the_dead();
+    rig.run_for(3s);
+    ASSERT_OK(rig.rejoin("east"));
+    EXPECT_OK(rig.await_the_end("west"));
+    EXPECT_OK(rig.settle());
+  }
+}
+
 TEST(CopyMove, ALeaverThatAPromotionChoseAsTheMoveEndedComesBack) {
   Rig rig;
   ASSERT_OK(rig.start());
@@ -265,6 +320,20 @@ TEST(CopyMove, ALeaverThatAPromotionChoseAsTheMoveEndedComesBack) {
   ASSERT_OK(rig.desk().order("west", order));
   EXPECT_OK(rig.await_serving("west-0"));
   EXPECT_THAT(rig.seats("west").members, ElementsAre("west-0", "west-1"));
+}
+
+TEST(CopyMove, AnOldHomeThatMissedItsMoveDoesNotServeAfterAPromotion) {
+  Rig rig;
+  ASSERT_OK(rig.start());
+  rig.network().isolate("west-0");
+  ASSERT_OK(rig.move_copy("west-0", "west-3"));
+  cut_power(rig, "east");
+  rig.network().heal_all();
+  rig.console("west").begin_promotion();
+  for (const Nanos end = rig.world().now() + 10s; rig.world().now() < end; rig.run_for(5ms)) {
+    ASSERT_FALSE(rig.serves("west-0"));
+  }
+  EXPECT_OK(rig.read_back("west"));
 }
 
 TEST(CopyMove, TheStandbyAdmitsAnHeirThatJoinedInAnOutage) {
