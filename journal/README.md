@@ -104,6 +104,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 
 ## Measurements
 
+- [A cut's stages, and what they cost](measurements/a-cuts-stages.md)
 - [Measuring bursts and outages](measurements/backlog-runs.md)
 - [Baseline](measurements/baseline.md)
 - [What the fixes of format 4 cost](measurements/costs-of-format-4.md)
