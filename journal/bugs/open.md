@@ -132,6 +132,5 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
 | K75 | Looser than they were: the simulator skips its check of a disaster beside a standby node that cannot run and an etcd that has restarted, and its check of recovery if everything has forgotten the last promotion. No test has a slow unmirrored host that asks its peers for receipts, or shows that a repair mends a point. `restore-backup`, freezes and writes of over a quarter of the journal are in no random run. etcd 3.5 was not tried. |
 | K76 | [Ten tests are looser](../reviews/changed-with-the-vote.md) since the lane, the new cut and the vote. One steps round a turn just after the start that gets no point of the history. |
-| K77 | The simulated operator can get stuck: if the source's etcd goes back and an interrupted reload removes a stopped node, it repeats the reload, and never gives the `confirm --trust-etcd` that `status` asks for. Seed 550119 showed it on a draft. |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached has not been shown to fit 25 min. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |

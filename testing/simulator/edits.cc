@@ -80,6 +80,24 @@ void prefill(Mayhem& m, const Part& part) {
   }
 }
 
+// An etcd that went back may lack its seal. The status then says to start it again.
+void start_if_awaited(Mayhem& m, const std::string& node, const std::shared_ptr<bool>& is_removed) {
+  m.cluster.world().after(1s, [&m, node, is_removed] {
+    if (*is_removed) return;
+    Hosts& hosts = m.cluster.hosts();
+    const std::string site = m.cluster.source();
+    if (m.chores.is_calm() && m.rolled_back_etcds.contains(site) &&
+        !hosts.machine(node).is_running() && hosts.held_config(site).nodes.contains(node) &&
+        status::causes_of(m.cluster.console(site).status()).contains("start that node again")) {
+      m.say("starts " + node + " again");
+      hosts.retire(node, false);
+      hosts.start(node);
+      hosts.retire(node);
+    }
+    start_if_awaited(m, node, is_removed);
+  });
+}
+
 void remove_node(Mayhem& m, Chore& chore, const std::string& node, config::Config file) {
   const Parts& parts = m.cluster.hosts().parts();
   m.say("removes " + node);
@@ -88,7 +106,11 @@ void remove_node(Mayhem& m, Chore& chore, const std::string& node, config::Confi
   chore.sleep(m.any_duration());
   m.cluster.machine(node).kill();
   chore.sleep(20ms);  // Hosts::troubled_at() must see it while the config still has it.
+  const auto is_removed = std::make_shared<bool>(false);
+  start_if_awaited(m, node, is_removed);
   apply(m, chore, std::move(file));
+  *is_removed = true;
+  if (m.cluster.machine(node).is_running()) m.cluster.machine(node).kill();
   if (m.random.chance(0.7)) bring_back_removed_host(m, chore, node, parts);
 }
 
