@@ -100,6 +100,7 @@ class Driver {
   Volume* open_volume(std::size_t index);
   void tend_links(Nanos now);
   void poll(Nanos until);
+  void take_replies(Volume& volume, std::uint32_t events);
   void enqueue(const Request& request);
   void pump(Volume& volume);
   void submit(Volume& volume, const Request& request);

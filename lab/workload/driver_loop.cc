@@ -154,11 +154,22 @@ void Driver::poll(Nanos until) {
     auto* volume = static_cast<Volume*>(events[i].data.ptr);
     if (volume == nullptr) continue;
     const bool was_up = volume->link.state() == Link::State::kUp;
-    volume->link.on_events(events[i].events);
+    take_replies(*volume, events[i].events);
     if (was_up && volume->link.state() != Link::State::kUp) ++tally_.counts.disconnects;
     complete_all();
   }
   complete_all();
+}
+
+// libnbd reads one reply a call. A thread that is behind sends many requests between two polls, so
+// with one call for each, a busy volume's answers would pile up unread.
+void Driver::take_replies(Volume& volume, std::uint32_t events) {
+  const std::size_t before = replied_.size();
+  for (std::size_t calls = 1;; ++calls, events = EPOLLIN) {
+    volume.link.on_events(events);
+    const std::size_t taken = replied_.size() - before;
+    if (taken < calls || taken >= volume.in_flight) return;
+  }
 }
 
 void Driver::enqueue(const Request& request) {

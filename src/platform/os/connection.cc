@@ -10,7 +10,6 @@ namespace {
 
 constexpr std::size_t kSliceBytes = 64 * kKiB;  // The most that the loop reads at a time.
 constexpr std::size_t kSmallBytes = 8 * kKiB;   // Cheaper to copy than to encrypt apart.
-constexpr std::size_t kJobBytes = 40 * kKiB;    // Less costs the loop no more than a job does.
 constexpr int kFramesOfStream = 4;  // Within one read delay. A question and its sequel are fewer.
 constexpr std::size_t kFrameCostBytes = kKiB;  // Counts tiny frames against a slice too.
 
@@ -281,7 +280,7 @@ void Connection::write() {
   for (Bytes& piece : pieces_) tls_->enqueue(std::move(piece));
   pieces_.clear();
   tls_->set_packet_bytes(packet_limit());
-  if (tls_->queued_bytes() < kJobBytes) return note_push(tls_->push());
+  if (tls_->queued_bytes() < least_job_bytes(transport_.reactor)) return note_push(tls_->push());
   lend(
       transport_.crew, false, [&tls = *tls_] { return tls.push(); },
       [this](const Result<bool>& is_unblocked) {

@@ -16,6 +16,7 @@ constexpr int kFewestCores = 4;
 std::mutex mutex;
 cpu_set_t all_cores;
 bool are_apart = false;
+std::atomic<bool> stay_together = false;
 std::atomic<int> changes = 0;
 
 // A thread that is never moved, so that it has the cores which a cpuset or taskset gives.
@@ -46,7 +47,10 @@ cpu_set_t share_of(const cpu_set_t& all, env::Priority priority) {
   return share;
 }
 
+void keep_cores_together() { stay_together = true; }
+
 void set_cores_apart(bool is_wanted) {
+  if (stay_together) return;
   {
     const std::scoped_lock lock(mutex);
     if (!is_wanted && !are_apart) return;

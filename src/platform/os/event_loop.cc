@@ -1,6 +1,7 @@
 #include "os/event_loop.h"
 
 #include <openssl/rand.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
@@ -17,6 +18,9 @@ namespace {
 
 constexpr Nanos kLongestDelay = std::chrono::years(100);  // Keeps deadlines from overflowing.
 constexpr Nanos kTaskStretch = 50us;  // Tasks that keep posting tasks let events in this often.
+// In rounds events pile up, so they would wake the spare for nearly every job.
+constexpr int kPatrolMilliseconds = 20;
+constexpr std::size_t kMostAwaited = 64;  // The others wait for the next round.
 
 thread_local const EventLoop* running_callbacks_of = nullptr;
 
@@ -39,6 +43,12 @@ void control(const Descriptor& set, int change, int descriptor, std::uint32_t ev
 }
 
 void ring(const Descriptor& bell) { CHECK(eventfd_write(bell.get(), 1) == 0); }
+
+void set_alarm(const Descriptor& alarm, Nanos delay) {
+  delay = std::max(delay, 1ns);
+  const itimerspec when{.it_value = {delay / 1s, (delay % 1s).count()}};
+  CHECK(timerfd_settime(alarm.get(), 0, &when, nullptr) == 0);
+}
 
 }  // namespace
 
@@ -93,6 +103,8 @@ class EventLoop::Watch final : public env::Watch {
     set_interest(interest_ | EPOLLOUT);
   }
 
+  bool waits_for_input() const { return on_readable_ != nullptr; }
+
   // The callback comes last, since it may destroy this.
   void on_ready(std::uint32_t kind) {
     Callback<> ready = std::exchange(kind == EPOLLIN ? on_readable_ : on_writable_, nullptr);
@@ -120,14 +132,14 @@ class EventLoop::Worker final : public env::Worker {
  public:
   Worker(EventLoop& loop, std::string_view name, env::Priority priority)
       : loop_(loop),
-        jobs_(std::make_shared<JobQueue>(loop, name, priority)),
+        jobs_(std::make_shared<JobQueue>(loop, name, priority, loop.gauge_)),
         is_urgent_(priority == env::Priority::kUrgent) {}
   ~Worker() override { jobs_->close(); }
 
   void run(Callback<> work, Callback<> done) override {
     if (!jobs_->add(std::move(work), std::move(done))) return;
     if (!is_urgent_) return jobs_->leave_to_own_thread();
-    const bool is_offered = jobs_->is_quick() && running_callbacks_of == &loop_;
+    const bool is_offered = jobs_->is_quick(loop_.is_in_rounds_) && running_callbacks_of == &loop_;
     is_offered ? loop_.offers_.push_back(jobs_) : loop_.hand_over(jobs_);
   }
 
@@ -143,12 +155,24 @@ EventLoop::EventLoop(const env::Clock& clock)
       alarm_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
       bell_(eventfd(0, EFD_CLOEXEC)),
       end_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
+      round_alarm_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
       spare_events_(epoll_create1(EPOLL_CLOEXEC)) {
   control(events_, EPOLL_CTL_ADD, alarm_.get(), EPOLLIN | EPOLLET);
   control(events_, EPOLL_CTL_ADD, bell_.get(), EPOLLIN | EPOLLET);
   control(events_, EPOLL_CTL_ADD, end_.get(), EPOLLIN);
   control(spare_events_, EPOLL_CTL_ADD, end_.get(), EPOLLIN);
   control(spare_events_, EPOLL_CTL_ADD, events_.get(), 0);
+  set_awaited(helpers_.descriptor(), true);
+}
+
+void EventLoop::join_crowd(const Gauge& gauge) {
+  gauge_ = gauge;
+  rounds_.emplace(gauge);
+}
+
+void EventLoop::set_awaited(int descriptor, bool is_awaited) {
+  std::erase(awaited_, descriptor);
+  if (is_awaited) awaited_.push_back(descriptor);
 }
 
 // A task may own timers and watches, and its destruction may post.
@@ -216,8 +240,11 @@ void EventLoop::take_part(bool is_loop) {
 bool EventLoop::wait_as_spare() {
   has_spare_ = true;
   while (!is_stopping_) {
+    // The loop may just have left, trusting in a patrol.
+    const bool patrols = is_in_rounds_;
+    if (is_patrolled_.exchange(patrols) && !patrols && is_vacant_.exchange(false)) return true;
     epoll_event event{};
-    epoll_wait(spare_events_.get(), &event, 1, -1);
+    epoll_wait(spare_events_.get(), &event, 1, patrols ? kPatrolMilliseconds : -1);
     if (is_vacant_.exchange(false)) return true;
   }
   return false;
@@ -235,7 +262,7 @@ EventLoop::Jobs EventLoop::be_the_loop() {
     arm_alarm();
     if (jobs && tasks_.empty() && has_spare_.exchange(false)) {
       is_vacant_ = true;
-      let_events_wake_spare(true);
+      if (!is_patrolled_) let_events_wake_spare(true);
       return jobs;
     }
     if (jobs) hand_over(std::move(jobs));
@@ -299,11 +326,15 @@ void EventLoop::hand_over(Jobs jobs) { urgent_threads_.put_in_charge_of(std::mov
 
 void EventLoop::poll() {
   keep_to_cores_of(env::Priority::kUrgent);  // Either of two threads may be the loop.
+  const bool is_in_a_round = round_ends_.has_value();
+  if (is_in_a_round && !rest()) return;
+  round_ends_.reset();
   std::array<epoll_event, 64> ready;
-  const int timeout = tasks_.empty() ? -1 : 0;
+  const int timeout = tasks_.empty() && !is_in_a_round ? -1 : 0;  // No alarm is set in a round.
   baton_.unlock();
   const int count = epoll_wait(events_.get(), ready.data(), ready.size(), timeout);
   baton_.lock();
+  if (rounds_ && count > 0 && count < std::ssize(ready)) begin_round();
   for (const epoll_event& event : std::span(ready).first(std::max(count, 0))) {
     if (is_stopping_) return;
     const int descriptor = event.data.fd;
@@ -321,6 +352,44 @@ void EventLoop::poll() {
     }
   }
   fire_timers();
+}
+
+void EventLoop::begin_round() {
+  const Nanos now = clock_.steady();
+  const Nanos length = rounds_->length(now);
+  is_in_rounds_ = length > 0ns;
+  if (length == 0ns) return;
+  round_ends_ = now + length;
+  is_round_alarm_set_ = false;
+}
+
+// True if the round is over. No timer fires in it, since timers trust that all input has been read.
+bool EventLoop::rest() {
+  const Nanos left = *round_ends_ - clock_.steady();
+  if (left <= 0ns) return true;
+  if (!tasks_.empty()) return false;
+  if (!std::exchange(is_round_alarm_set_, true)) set_alarm(round_alarm_, left);
+  const auto waits_for_input = [this](int descriptor) {
+    return descriptor < std::ssize(watches_) && watches_[descriptor] != nullptr &&
+           watches_[descriptor]->waits_for_input();
+  };
+  std::array<pollfd, 1 + kMostAwaited> inputs;
+  inputs[0] = {round_alarm_.get(), POLLIN};
+  std::size_t count = 1;
+  for (const int descriptor : awaited_) {
+    if (count < inputs.size() && waits_for_input(descriptor))
+      inputs[count++] = {descriptor, POLLIN};
+  }
+  baton_.unlock();
+  ::poll(inputs.data(), count, -1);
+  baton_.lock();
+  if (inputs[0].revents != 0) return true;
+  for (const pollfd& input : std::span(inputs).subspan(1, count - 1)) {
+    if (input.revents != 0 && !is_stopping_ && waits_for_input(input.fd)) {
+      watches_[input.fd]->on_ready(EPOLLIN);
+    }
+  }
+  return false;
 }
 
 void EventLoop::fire_timers() {
@@ -360,14 +429,14 @@ EventLoop::Jobs EventLoop::take_offer() {
 // A timerfd has no slack. Its clock runs at another rate, so an early alarm is simply set again.
 // Setting it can cost as much as a wake-up, so one that has become too early is left to ring.
 void EventLoop::arm_alarm() {
+  if (round_ends_ && is_patrolled_) return;
   if (timers_.empty() || (alarm_at_ && alarm_at_ <= timers_.begin()->first)) return;
   alarm_at_ = timers_.begin()->first;
-  const Nanos delay = std::max(*alarm_at_ - clock_.steady(), 1ns);
-  const itimerspec when{.it_value = {delay / 1s, (delay % 1s).count()}};
-  CHECK(timerfd_settime(alarm_.get(), 0, &when, nullptr) == 0);
+  set_alarm(alarm_, *alarm_at_ - clock_.steady());
 }
 
 void EventLoop::let_events_wake_spare(bool wakes) {
+  if (!is_spare_armed_.exchange(wakes) && !wakes) return;
   control(spare_events_, EPOLL_CTL_MOD, events_.get(), wakes ? EPOLLIN | EPOLLONESHOT : 0);
 }
 

@@ -8,6 +8,9 @@
 //
 // Other urgent jobs go to an urgent thread. If the loop is asleep when one ends, it is left so, and
 // that thread runs the callbacks which follow. So a slow sync costs no hand-over on its way back.
+//
+// In a crowd (os/crowd.h) it looks for events and fires timers once a round. In between it wakes
+// only for what is *awaited*, which finishes the requests of that round.
 #pragma once
 
 #include <map>
@@ -15,6 +18,7 @@
 #include <vector>
 
 #include "env/poller.h"
+#include "os/crowd.h"
 #include "os/descriptor.h"
 #include "os/helpers.h"
 #include "os/urgent_threads.h"
@@ -38,6 +42,11 @@ class EventLoop : public env::Poller {
   void run();
   void stop();
 
+  void join_crowd(const Gauge& gauge);  // Before it runs, or has any worker.
+  // Work is then cheaper on the loop than handed over.
+  bool is_in_rounds() const { return is_in_rounds_; }
+  void set_awaited(int descriptor, bool is_awaited);  // Its input, while it has a watch.
+
  protected:
   void drop_tasks();
 
@@ -56,6 +65,8 @@ class EventLoop : public env::Poller {
   Jobs take_turn_for_sleeper();
   void hand_over(Jobs jobs);
   void poll();
+  bool rest();
+  void begin_round();
   void fire_timers();
   void run_tasks();
   void take_posted();
@@ -68,6 +79,7 @@ class EventLoop : public env::Poller {
   Descriptor alarm_;
   Descriptor bell_;  // Something was posted.
   Descriptor end_;
+  Descriptor round_alarm_;
   Descriptor spare_events_;  // An epoll set of `end_` and `events_`.
 
   std::mutex baton_;  // Held to run callbacks. Guards this group.
@@ -79,10 +91,18 @@ class EventLoop : public env::Poller {
   std::vector<Watch*> watches_;  // By descriptor.
   std::vector<Jobs> offers_;     // Urgent queues that the loop is in charge of.
   std::thread second_thread_;
+  Gauge gauge_;  // Empty if it has no crowd.
+  std::optional<Rounds> rounds_;
+  std::optional<Nanos> round_ends_;
+  bool is_round_alarm_set_ = false;
+  std::vector<int> awaited_;
 
   std::atomic<bool> is_stopping_ = false;
   std::atomic<bool> has_spare_ = false;
   std::atomic<bool> is_vacant_ = false;  // Whoever clears it is the loop.
+  std::atomic<bool> is_in_rounds_ = false;
+  std::atomic<bool> is_patrolled_ = false;  // The spare looks for a vacancy by the clock.
+  std::atomic<bool> is_spare_armed_ = false;
 
   std::mutex posted_mutex_;
   std::vector<Callback<>> posted_;  // From other threads.

@@ -19,6 +19,7 @@ class Helpers {
   ~Helpers();
 
   std::unique_ptr<env::Worker> worker();
+  int descriptor() const { return always_ready_.get(); }  // It watches this to get a turn.
 
  private:
   class Worker;

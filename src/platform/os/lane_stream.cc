@@ -11,7 +11,6 @@ namespace tidemark::os {
 namespace {
 
 constexpr std::size_t kRecordBytes = 16 * kKiB;  // The most that one read of TLS gives.
-constexpr std::size_t kJobBytes = 40 * kKiB;     // Less costs the loop no more than a job does.
 constexpr std::uint64_t kMostFrameBytes = 4 * kMiB;
 constexpr std::uint64_t kMostWaitingBytes = 16 * kMiB;  // For the socket, and for the loop.
 constexpr std::uint64_t kFrameCostBytes = kKiB;         // Counts tiny frames against that too.
@@ -35,6 +34,7 @@ LaneStream::LaneStream(Means means, std::shared_ptr<Socket> socket, std::shared_
   tune_for_a_lane(descriptor_);
   if (tls_->queued_bytes() > 0) note_push(false);
   if (!respond_) {
+    reactor_.set_awaited(descriptor_, true);
     reactor_.post([this, alive = std::weak_ptr(alive_)] {
       if (!alive.expired()) read_answers();
     });
@@ -51,6 +51,7 @@ LaneStream::LaneStream(Means means, std::shared_ptr<Socket> socket, std::shared_
 }
 
 LaneStream::~LaneStream() {
+  reactor_.set_awaited(descriptor_, false);
   if (thread_ != nullptr) thread_->remove(descriptor_);
 }
 
@@ -162,7 +163,7 @@ void LaneStream::write(ByteView head, ByteView body) {
   append_header(out_, {FrameKind::kLane, 0, static_cast<std::uint32_t>(head.size()),
                        static_cast<std::uint32_t>(body.size())});
   out_ += head;
-  if (!is_lent_ && tls_->queued_bytes() == 0 && body.size() < kJobBytes) {
+  if (!is_lent_ && tls_->queued_bytes() == 0 && body.size() < least_job_bytes(reactor_)) {
     out_ += body;
     return note_push(tls_->write(out_));
   }
@@ -188,7 +189,7 @@ void LaneStream::push() {
   if (is_lent_ || is_broken_) return;
   if (is_blocked_) return note_push(false);
   tls_->set_packet_bytes(packet_bytes_);
-  if (thread_ == nullptr && tls_->queued_bytes() >= kJobBytes) return push_in_job();
+  if (thread_ == nullptr && tls_->queued_bytes() >= least_job_bytes(reactor_)) return push_in_job();
   note_push(tls_->push());
 }
 

@@ -18,6 +18,11 @@
 
 namespace tidemark::os {
 
+// To encrypt less costs the loop no more than a job does.
+inline std::size_t least_job_bytes(const Reactor& reactor) {
+  return reactor.is_in_rounds() ? 256 * kKiB : 40 * kKiB;
+}
+
 class LaneStream final : private LaneThread::Reader {
  public:
   // On the loop. Both may destroy the stream, and the second must.

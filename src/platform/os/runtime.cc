@@ -6,6 +6,7 @@
 #include <csignal>
 
 #include "os/clock.h"
+#include "os/cores.h"
 #include "os/disk.h"
 #include "os/gate.h"
 #include "os/network.h"
@@ -42,6 +43,10 @@ class SystemRuntime final : public Runtime {
     TRY(clock);
     clock_ = std::move(*clock);
     reactor_ = Reactor::create(*clock_);
+    if (found != config.nodes.end() && is_a_crowd(nodes_on_this_machine(config))) {
+      reactor_->join_crowd(gauge_of_this_machine());
+      keep_cores_together();
+    }
     auto network = make_network(config, identity, *clock_, *reactor_, {}, introducer, &excuse_);
     TRY(network);
     network_ = std::move(*network);

@@ -8,10 +8,14 @@
 namespace tidemark::os {
 namespace {
 constexpr Nanos kLongestQuickJob = 80us;
+constexpr Nanos kLongestQuickJobInRounds = 1ms;  // Each hand-over then queues for a core.
 }  // namespace
 
-JobQueue::JobQueue(env::Loop& loop, std::string_view name, env::Priority priority)
-    : loop_(loop), priority_(priority), threads_(ThreadPool::of(name, priority)) {}
+JobQueue::JobQueue(env::Loop& loop, std::string_view name, env::Priority priority,
+                   const Gauge& gauge)
+    : loop_(loop), priority_(priority), threads_(ThreadPool::of(name, priority)) {
+  if (gauge) deference_.emplace(gauge);
+}
 
 bool JobQueue::add(Callback<> work, Callback<> done) {
   const bool reports = done != nullptr;
@@ -37,6 +41,7 @@ void JobQueue::close() {
   {
     std::unique_lock lock(mutex_);
     is_closed_ = true;
+    changed_.notify_all();
     dropped.swap(jobs_);
     changed_.wait(lock, [this] { return !is_running_ && servers_ == 0; });
   }
@@ -52,8 +57,12 @@ Callback<> JobQueue::run_one() {
   lock.unlock();
   const auto began = std::chrono::steady_clock::now();
   std::exchange(job.work, nullptr)();
-  const bool was_slow = std::chrono::steady_clock::now() - began > kLongestQuickJob;
-  slowness_ = std::clamp(slowness_ + (was_slow ? 1 : -1), 0, kMostSlowness);
+  const Nanos took = std::chrono::steady_clock::now() - began;
+  const auto note = [took](std::atomic<int>& slowness, Nanos limit) {
+    slowness = std::clamp(slowness + (took > limit ? 1 : -1), 0, kMostSlowness);
+  };
+  note(slowness_, kLongestQuickJob);
+  note(slowness_in_rounds_, kLongestQuickJobInRounds);
   lock.lock();
   is_running_ = false;
   if (is_closed_) changed_.notify_all();
@@ -75,12 +84,22 @@ void JobQueue::serve() {
   }
   for (bool goes_on = true; goes_on;) {
     keep_to_cores_of(priority_);
+    if (deference_) defer();
     Callback<> finished = run_one();
     goes_on = has_more();  // First, so that a job which the report adds finds the queue idle.
     if (finished) loop_.post(std::move(finished));
   }
   const std::scoped_lock lock(mutex_);
   if (--servers_ == 0 && is_closed_) changed_.notify_all();
+}
+
+void JobQueue::defer() {
+  for (;;) {
+    const Nanos pause = deference_->pause(std::chrono::steady_clock::now().time_since_epoch());
+    if (pause == 0ns) return;
+    std::unique_lock lock(mutex_);
+    if (changed_.wait_for(lock, pause, [this] { return is_closed_; })) return;
+  }
 }
 
 // One trip to the loop reports every job that finishes before it arrives.

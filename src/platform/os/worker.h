@@ -5,23 +5,28 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "env/loop.h"
+#include "os/crowd.h"
 
 namespace tidemark::os {
 
 // Whoever is *in charge* of it, and nobody else, runs its jobs: its own thread, or one of the loop.
 class JobQueue : public std::enable_shared_from_this<JobQueue> {
  public:
-  JobQueue(env::Loop& loop, std::string_view name, env::Priority priority);
+  // With a gauge, jobs on its own thread defer to the crowd.
+  JobQueue(env::Loop& loop, std::string_view name, env::Priority priority, const Gauge& gauge = {});
 
   // --- On the loop.
   // True if it was idle: the caller is now in charge.
   [[nodiscard]] bool add(Callback<> work, Callback<> done);
   void leave_to_own_thread();
   // Whether its recent jobs took less time than going to another thread and back does.
-  bool is_quick() const { return slowness_ < kMostSlowness / 2; }
+  bool is_quick(bool is_in_rounds) const {
+    return (is_in_rounds ? slowness_in_rounds_ : slowness_) < kMostSlowness / 2;
+  }
   void close();  // As the destructor of an env::Worker.
 
   // --- For whoever is in charge.
@@ -39,6 +44,7 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
   static constexpr int kMostSlowness = 8;
 
   void serve();
+  void defer();
   void report();
 
   env::Loop& loop_;
@@ -47,6 +53,8 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
   std::deque<Callback<>> dones_;  // Loop only.
   std::atomic<std::size_t> finished_ = 0;
   std::atomic<int> slowness_ = 0;
+  std::atomic<int> slowness_in_rounds_ = 0;
+  std::optional<Deference> deference_;  // For whoever is in charge.
 
   std::mutex mutex_;  // Guards the rest.
   std::deque<Job> jobs_;

@@ -5,7 +5,6 @@
 namespace tidemark::mirror {
 namespace {
 
-constexpr Nanos kLeastPatience = 500us;
 constexpr Nanos kLongestCounted = 8ms;
 // To set a timer and clear it costs more than a frame does. A busy shard's events come often enough
 // to look at the clock, so its timer is only a backstop: it runs at least this long, and to its
@@ -19,6 +18,7 @@ void smooth(Nanos& usual, Nanos last) { usual += (std::min(last, kLongestCounted
 
 Feeder::Feeder(env::Env env, RunSource& source, cut::Budget& budget, Callback<> on_silence)
     : clock_(env.clock),
+      loop_(env.loop),
       source_(source),
       store_(source.store()),
       budget_(budget),
@@ -33,6 +33,14 @@ void Feeder::feed() {
     end_exchange();
   }
   is_key_changing() ? ask_all() : send_batches();
+}
+
+void Feeder::feed_soon() {
+  if (std::exchange(is_feed_posted_, true)) return;
+  loop_.post(lifetime_.guard([this] {
+    is_feed_posted_ = false;
+    feed();
+  }));
 }
 
 void Feeder::tick() {
@@ -71,8 +79,6 @@ bool Feeder::is_key_changing() const {
   return live > 1 && !targets_.named.empty() && (settled < live || targets_.named.size() > live);
 }
 
-Nanos Feeder::patience() const { return std::max(usual_exchange_, kLeastPatience); }
-
 void Feeder::exchange_with(Link& first) {
   const Nanos now = clock_.steady();
   const Lsn head = store_.head();
@@ -83,6 +89,7 @@ void Feeder::exchange_with(Link& first) {
                      [&](Nanos wait) { budget_.note_mirror_wait(wait); });
   if (exchange_ && first.end() >= exchange_->until && vouched_for >= exchange_->round) {
     smooth(usual_exchange_, now - exchange_->began);
+    patience_.note_exchange(now - exchange_->began);
     silence_.note_exchange(now - exchange_->began, now);
     end_exchange();
     if (!is_busy) timer_->cancel();
@@ -93,11 +100,11 @@ void Feeder::exchange_with(Link& first) {
   const bool has_a_read = vouched_for < source_.round();
   if (!exchange_) {
     if (!has_a_read && (first.end() >= head || headway_.may_rest(usual_exchange_, now))) return;
-    exchange_ = {head, source_.round(), now, now + patience()};
+    exchange_ = {head, source_.round(), now, now + patience_.limit()};
     smooth(usual_gap_, now - std::exchange(last_began_, now));
   }
   if (now >= exchange_->late_at) {
-    exchange_->late_at = now + patience();
+    exchange_->late_at = now + patience_.limit();
     ask_all();
   } else if (first.sent() < exchange_->until ||
              std::max(first.asked_for(), vouched_for) < exchange_->round) {

@@ -10,6 +10,7 @@
 #include "cut/budget.h"
 #include "mirror/headway.h"
 #include "mirror/link.h"
+#include "mirror/patience.h"
 #include "mirror/silence.h"
 #include "mirror/stopwatch.h"
 
@@ -27,7 +28,8 @@ class Feeder {
   Feeder(env::Env env, RunSource& source, cut::Budget& budget, Callback<> on_silence);
 
   void set_targets(Targets targets) { targets_ = std::move(targets); }
-  void feed();  // Call when the journal, its disk, the round or a link has moved.
+  void feed();       // Call when the journal, its disk, the round or a link has moved.
+  void feed_soon();  // After the requests that have come with this one.
   void tick();
   bool are_all_silent() const { return is_silence_told_; }
   void time_write() { stopwatch_.add_write(store_.head()); }
@@ -51,9 +53,9 @@ class Feeder {
   void on_timer();
   void end_exchange();
   std::uint64_t acks() const;
-  Nanos patience() const;
 
   const env::Clock& clock_;
+  env::Loop& loop_;
   RunSource& source_;
   const store::Store& store_;
   cut::Budget& budget_;
@@ -62,12 +64,15 @@ class Feeder {
   Nanos usual_exchange_{};
   Nanos last_began_{};
   Nanos usual_gap_;  // From the beginning of one exchange to that of the next.
+  Patience patience_;
   Silence silence_;
   bool is_silence_told_ = false;
   Callback<> on_silence_;
   Headway headway_;
   Stopwatch stopwatch_;
   std::unique_ptr<env::Timer> timer_;
+  bool is_feed_posted_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::mirror

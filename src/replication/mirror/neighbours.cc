@@ -192,7 +192,7 @@ void Neighbours::tick() {
 
 Round Neighbours::begin_round() {
   const Round round = source_.begin_round();
-  feeder_->feed();
+  feeder_->feed_soon();
   return round;
 }
 
