@@ -12,6 +12,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Changed blocks, and backups made of them](decisions/changed-blocks.md)
 - [Chaos on real processes](decisions/chaos.md)
 - [The checker and its load](decisions/checker.md)
+- [Buffers in the tree of checksums](decisions/checksum-buffers.md)
 - [Checksums wait in a log](decisions/checksum-log.md)
 - [Checksums at rest](decisions/checksums.md)
 - [CI: how labs and compilers share a machine](decisions/ci.md)
@@ -35,6 +36,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Drills, verify and history](decisions/history.md)
 - [A surge waits at the sources, oldest first](decisions/horizon.md)
 - [JSON and exit codes](decisions/json.md)
+- [Keys have names and roles, and nodes spread revocations and the log among themselves](decisions/keys-and-roles.md)
 - [The lab's network](decisions/lab-link.md)
 - [The layout of the tree](decisions/layout.md)
 - [The lease: an old owner answers nothing](decisions/lease.md)
@@ -61,6 +63,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Cuts that are placed afterwards](decisions/placing-cuts.md)
 - [Problem codes](decisions/problem-codes.md)
 - [What "promotable" must know](decisions/promotable.md)
+- [A promoted site hands shards over](decisions/promoted-site-hands-over.md)
 - [Deciding a promotion once](decisions/promotion.md)
 - [Reads on several cores](decisions/reads.md)
 - [Testing with other people's software](decisions/real-software.md)
@@ -70,6 +73,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [How a copy regains a snapshot](decisions/regaining-snapshots.md)
 - [Restoring a lost source disk](decisions/restore.md)
 - [Rolling one database back](decisions/rollback.md)
+- [Rosters: a copy moves only by order, and never before its successor exists](decisions/rosters.md)
 - [Second copies after a promotion](decisions/second-copies-after-promotion.md)
 - [The second copy at the target](decisions/second-copy.md)
 - [A write's way through its own host](decisions/serving.md)
@@ -89,7 +93,9 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Keeping cuts going without a source node](decisions/takeover.md)
 - [Transport: filling a long link from the loop that also serves NBD](decisions/transport.md)
 - [Two images](decisions/two-images.md)
+- [Sharing the link by what each shard can use](decisions/unused-shares.md)
 - [Three nodes vote on who owns a shard](decisions/votes.md)
+- [Should a silent host's mirrors vouch for its cuts?](decisions/vouching-mirrors.md)
 - [Who gives the site-wide answer](decisions/watch.md)
 - [A way back that destroys nothing](decisions/way-back.md)
 - [Who may write when a name has two users](decisions/who-may-write.md)
@@ -197,7 +203,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A restore took a copy's first image for none (N143)](bugs/first-image-taken-for-none.md)
 - [The deployment page's third step hung on the first host](bugs/first-start-hangs-systemctl.md)
 - [K53: a flap of the link cost a resync its progress](bugs/flap-changes-the-copy.md)
-- [N67: a host whose network flapped held the whole image for 43 s (open)](bugs/flapping-host.md)
+- [N67: a host whose network flapped held the whole image for 43 s](bugs/flapping-host.md)
 - [With a snapshot in place, one database's flood took every database's points](bugs/flood-behind-a-snapshot-takes-all-points.md)
 - [A connection spun when its socket ran dry inside a large message](bugs/flooded-reader-spins.md)
 - [A flush confirmed writes that a restore had taken back](bugs/flush-after-a-restore.md)
@@ -237,10 +243,12 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [H15: a request to an emptied volume stalled](bugs/h15-request-stalls-in-a-rejoin.md)
 - [H15: a second copy refused an occupied file in silence](bugs/h15-silent-refusal.md)
 - [H16: with etcd down, a stall used up a neighbour for good](bugs/h16-stall-uses-up-a-neighbour.md)
+- [N200: after half a rollback, `rejoin` called a sound disk old](bugs/half-a-rollback-passes-for-an-old-disk.md)
 - [Half a rollback could be served, and its snapshots lost](bugs/half-a-rollback.md)
 - [`status` promised handovers that a lost host did not get (N21, N98)](bugs/handover-promised-before-mirrors.md)
 - [N157: an heir that was still applying trims never served](bugs/heir-hangs-after-many-trims.md)
 - [A full history passed `history.size` between two checks](bugs/history-passes-its-size.md)
+- [Seven holes beside the vote](bugs/holes-beside-the-vote.md)
 - [`qemu-img convert` of an export left out flushed writes](bugs/holes-inside-a-sector.md)
 - [A block that was being written in part escaped the comparison of copies](bugs/hot-block-escapes-the-comparison.md)
 - [One hung standby disk hung `promote --at` and `rollback`](bugs/hung-standby-disk-hangs-going-back.md)
@@ -502,6 +510,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A starved standby copy kept the stream, and held the whole image back](bugs/starved-copy-keeps-the-stream.md)
 - [`status` buried the wait for `confirm` (K37)](bugs/status-buries-the-wait-for-confirm.md)
 - [An old owner that stepped down zeroed an adopted file](bugs/stepping-down-wipes-an-adopted-file.md)
+- [N201: seventeen leaders in seven seconds](bugs/storm-of-leaders.md)
 - [N155: status promised survival to a group with no local copies](bugs/survival-without-handovers.md)
 - [`survives_one_loss` was true with one machine ailing](bugs/survives-one-loss-with-an-ailing-machine.md)
 - [After an interrupted switchover, all new writes lay on one disk (N7)](bugs/switchover-leaves-one-copy.md)

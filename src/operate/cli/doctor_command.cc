@@ -2,9 +2,11 @@
 #include <array>
 
 #include "cli/command.h"
+#include "cli/errand.h"
 #include "cli/output.h"
 #include "cli/reader.h"
 #include "config/change.h"
+#include "group/roster_book.h"
 #include "os/disk.h"
 #include "setup/doctor.h"
 #include "setup/service.h"
@@ -34,7 +36,10 @@ Result<config::Document> find_group_config(const Invocation& invocation,
   os::Disk disk;
   const auto stored = group::load_edition(disk, node->second.data_dir);
   TRY(stored);
-  return group::open_edition(*stored, parse);
+  auto document = group::open_edition(*stored, parse);
+  const auto rosters = group::RosterBook::read(disk, node->second.data_dir);
+  if (document && rosters) group::seat(document->config, *rosters);
+  return document;
 }
 
 // A reload leaves the hosts' files as they are, so the file may be far from what the nodes run on.
@@ -61,12 +66,13 @@ setup::Report examine_group(const Invocation& invocation, const config::Document
   return report;
 }
 
-Status consult(const Invocation& invocation) {
+Status consult(Invocation invocation) {
   static constexpr std::array kLabels{"ok", "WARN", "FAIL"};
   if (invocation.identity != Invocation{}.identity)
     TRY(setup::become_service_user(invocation.config_path));
   const auto file = config::load_document(invocation.config_path);
   TRY(file);
+  invocation.identity = named_key_or(invocation.identity, file->config.tls_dir);
   const auto findings = examine_group(invocation, *file).findings;
   Json& checks = report()["checks"] = Json::array();
   for (const auto& [verdict, topic, text] : findings) {

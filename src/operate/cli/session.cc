@@ -1,17 +1,19 @@
 #include "cli/session.h"
 
 #include <openssl/ssl.h>
-#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
 
+#include "access/relayed_etcd.h"
+#include "cli/errand.h"
 #include "config/change.h"
 #include "config/quantity.h"
 #include "etcd/aside.h"
+#include "group/rosters.h"
 #include "os/log_sink.h"
 #include "os/tls_context.h"
-#include "pki/subject.h"
+#include "pki/named_key.h"
 
 namespace tidemark::cli {
 namespace {
@@ -35,12 +37,7 @@ std::uint64_t last_removal(const group::Edition& edition, const std::string& vol
 }  // namespace
 
 std::string Invocation::person() const {
-  const char* before_sudo = secure_getenv("SUDO_USER");
-  const char* login = before_sudo != nullptr ? before_sudo : secure_getenv("LOGNAME");
-  utsname machine{};
-  uname(&machine);
-  const std::string user = login != nullptr ? login : fmt::format("uid {}", getuid());
-  return fmt::format("{} ({:?} on {:?})", identity, user, std::string_view(machine.nodename));
+  return fmt::format("{} ({})", identity, login_and_machine());
 }
 
 Result<config::Document> load_site_file(const Invocation& invocation) {
@@ -73,8 +70,7 @@ Result<std::unique_ptr<Session>> Session::open(const Invocation& invocation) {
 
 Result<std::unique_ptr<Session>> Session::open(const Invocation& invocation,
                                                const config::Document& file) {
-  // etcd takes any of the group's certificates, and a promotion writes there before it gives
-  // orders.
+  // etcd takes a node's certificate too, and a promotion writes there before it gives orders.
   const auto tls = os::TlsIdentity::load(file.config.tls_dir, invocation.identity);
   if (!tls) {
     return fail("{}. Orders need the operator's folder: --config DIR/operator/cluster.toml",
@@ -86,14 +82,14 @@ Result<std::unique_ptr<Session>> Session::open(const Invocation& invocation,
     return fail("{}.crt is for group '{}', not '{}'", invocation.identity, subject->group,
                 file.config.group);
   }
-  if (subject->role != pki::Role::kOperator) {
+  if (subject->role == pki::Role::kNode || subject->role == pki::Role::kEtcd) {
     return fail("{}.crt has the role {}: commands need an operator's certificate",
                 invocation.identity, pki::role_name(subject->role));
   }
   if (const auto left = tls->time_left(); left < status::kExpiryNotice) {
     fmt::print(stderr, "tidemark: {}.crt {}: {}\n", invocation.identity,
                left > 0s ? "expires in " + config::format_duration(left) : "has expired",
-               status::kRenewalAdvice);
+               pki::is_named(*subject) ? kIssueAdvice : status::kRenewalAdvice);
   }
   return open(file.config, invocation.site, invocation.identity);
 }
@@ -104,7 +100,14 @@ Result<std::unique_ptr<Session>> Session::open(config::Config config, const std:
   auto runtime = os::Runtime::create(session->config_, identity, &session->key_ring_);
   TRY(runtime);
   session->runtime_ = std::move(*runtime);
+  carry_errand(session->runtime_->gate());
+  const bool is_named = pki::is_named_in(session->config_.tls_dir, identity);
   for (const auto& [name, unused] : session->config_.sites) {
+    if (is_named) {
+      session->etcds_[name] = access::relay_etcd(
+          session->runtime_->loop(), session->runtime_->network(), session->config_, name);
+      continue;
+    }
     auto etcd = etcd::connect_aside(session->runtime_->loop(), session->config_, name, identity,
                                     {.follows_config = true});
     TRY(etcd);
@@ -138,11 +141,13 @@ Status Session::take_group_config(const config::Document& file, const std::strin
   file_ = file;
   path_ = path;
   std::optional<group::Edition> held;
+  group::Rosters rosters;
   std::uint64_t fingerprint = config::fingerprint(file);
   // A later config may name more nodes, and they may hold a later one still.
   for (std::vector<std::string> asked; asked != config_.nodes_of(site_);) {
     asked = config_.nodes_of(site_);
     const group::Replies replies = ask_for_configs(site_, stall_grace);
+    group::raise_by_replies(env().network, rosters, replies);
     const group::Edition* latest = group::latest_in(replies);
     if (latest == nullptr) latest = draft_of_all(replies);
     has_unlike_drafts_ = latest == nullptr && !replies.empty();
@@ -155,6 +160,8 @@ Status Session::take_group_config(const config::Document& file, const std::strin
     config::overwrite(config_, std::move(next->config));
     if (group::is_accepted(held->version())) group_text_ = held->text();
   }
+  group::seat(config_, rosters);
+  known_rosters_ = group::checksum_of(rosters);
   if (fingerprint != config::fingerprint(file)) {
     fmt::print(stderr, "tidemark: {} differs from the group's config, which is used instead\n",
                path);
@@ -165,10 +172,22 @@ Status Session::take_group_config(const config::Document& file, const std::strin
 group::proto::Request Session::request_for_later_config() const {
   group::proto::Request request;
   if (group::is_accepted(edition_.version())) *request.mutable_known() = edition_.version();
+  request.set_known_rosters(known_rosters_);
   return request;
 }
 
 bool Session::is_outdated_by(const group::Replies& replies) const {
+  for (const auto& [node, reply] : replies) {
+    const group::Rosters rosters = group::unpack_rosters(reply.rosters());
+    for (const group::Roster& roster : rosters.all()) {
+      const auto shard = config_.shards.find(roster.shard());
+      if (shard != config_.shards.end() &&
+          group::version_of(roster) > config::seats_of(shard->second, roster.site()).version &&
+          group::check_warrant(runtime_->network(), roster)) {
+        return true;
+      }
+    }
+  }
   if (const auto* latest = group::latest_in(replies)) return group::is_later(*latest, edition_);
   const group::Edition* draft = draft_of_all(replies);
   return !group::is_accepted(edition_.version()) && draft != nullptr && !draft->text().empty() &&

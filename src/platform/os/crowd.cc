@@ -7,8 +7,9 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
-#include <cstring>
+#include <memory>
 #include <ranges>
+#include <utility>
 
 #include "config/config.h"
 #include "os/descriptor.h"
