@@ -165,10 +165,11 @@ void Driver::poll(Nanos until) {
 // with one call for each, a busy volume's answers would pile up unread.
 void Driver::take_replies(Volume& volume, std::uint32_t events) {
   const std::size_t before = replied_.size();
-  for (std::size_t calls = 1;; ++calls, events = EPOLLIN) {
-    volume.link.on_events(events);
-    const std::size_t taken = replied_.size() - before;
-    if (taken < calls || taken >= volume.in_flight) return;
+  volume.link.on_events(events);
+  for (std::size_t calls = 1;
+       calls < volume.in_flight && replied_.size() == before + calls && volume.link.has_input();
+       ++calls) {
+    volume.link.on_events(EPOLLIN);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <libnbd.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/check.h"
@@ -46,6 +47,12 @@ void Link::on_events(std::uint32_t events) {
   const bool readable = (interest_ & EPOLLIN) != 0 && (broken || (events & EPOLLIN) != 0);
   if ((readable ? nbd_aio_notify_read(handle()) : nbd_aio_notify_write(handle())) < 0) note_error();
   refresh();
+}
+
+bool Link::has_input() const {
+  int bytes = 0;
+  return state_ == State::kUp && (interest_ & EPOLLIN) != 0 &&
+         ioctl(nbd_aio_get_fd(handle()), FIONREAD, &bytes) == 0 && bytes > 0;
 }
 
 void Link::refresh() {

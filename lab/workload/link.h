@@ -32,6 +32,8 @@ class Link {
   void connect(const std::string& uri);
   // Runs the callbacks of commands that end. When the link goes down, all of them end.
   void on_events(std::uint32_t events);
+  // Without an event, ask this first: libnbd sends nothing after a read that found nothing.
+  bool has_input() const;
   void refresh();  // Call after issuing a command on handle().
   void sever();    // The link goes down at its next event.
 

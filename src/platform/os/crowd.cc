@@ -23,12 +23,8 @@ constexpr Nanos kLookInterval = 10ms;
 constexpr double kCrowded = 1;
 constexpr Nanos kRoundStep = 250us;
 constexpr Nanos kShortestRound = 600us;  // A shorter one gathers too little to pay for its timer.
-constexpr Nanos kLongestRound = 3ms;
+constexpr Nanos kLongestRound = 4ms;
 constexpr int kFading = 1000;  // Calm for this many times a round's length ends the rounds.
-
-constexpr double kPressed = 1.25;
-constexpr Nanos kPause = 4ms;
-constexpr Nanos kMostLent = 300ms;
 
 long cores() { return std::max(sysconf(_SC_NPROCESSORS_ONLN), 1L); }
 
@@ -87,13 +83,6 @@ Nanos Rounds::length(Nanos now) {
     if (gauge_() > kCrowded) length_ = std::min(length_ + kRoundStep, kLongestRound);
   }
   return length_ < kShortestRound ? 0ns : length_;
-}
-
-Nanos Deference::pause(Nanos now) {
-  const Nanos passed = now - std::exchange(asked_at_, now);
-  lent_ = was_pausing_ ? lent_ + passed : std::max(lent_ - passed / 2, 0ns);
-  was_pausing_ = lent_ < kMostLent && gauge_() > kPressed;
-  return was_pausing_ ? kPause : 0ns;
 }
 
 }  // namespace tidemark::os

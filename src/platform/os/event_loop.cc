@@ -132,7 +132,7 @@ class EventLoop::Worker final : public env::Worker {
  public:
   Worker(EventLoop& loop, std::string_view name, env::Priority priority)
       : loop_(loop),
-        jobs_(std::make_shared<JobQueue>(loop, name, priority, loop.gauge_)),
+        jobs_(std::make_shared<JobQueue>(loop, name, priority)),
         is_urgent_(priority == env::Priority::kUrgent) {}
   ~Worker() override { jobs_->close(); }
 
@@ -163,11 +163,6 @@ EventLoop::EventLoop(const env::Clock& clock)
   control(spare_events_, EPOLL_CTL_ADD, end_.get(), EPOLLIN);
   control(spare_events_, EPOLL_CTL_ADD, events_.get(), 0);
   set_awaited(helpers_.descriptor(), true);
-}
-
-void EventLoop::join_crowd(const Gauge& gauge) {
-  gauge_ = gauge;
-  rounds_.emplace(gauge);
 }
 
 void EventLoop::set_awaited(int descriptor, bool is_awaited) {

@@ -42,7 +42,7 @@ class EventLoop : public env::Poller {
   void run();
   void stop();
 
-  void join_crowd(const Gauge& gauge);  // Before it runs, or has any worker.
+  void join_crowd(Gauge gauge) { rounds_.emplace(std::move(gauge)); }  // Before it runs.
   // Work is then cheaper on the loop than handed over.
   bool is_in_rounds() const { return is_in_rounds_; }
   void set_awaited(int descriptor, bool is_awaited);  // Its input, while it has a watch.
@@ -91,8 +91,7 @@ class EventLoop : public env::Poller {
   std::vector<Watch*> watches_;  // By descriptor.
   std::vector<Jobs> offers_;     // Urgent queues that the loop is in charge of.
   std::thread second_thread_;
-  Gauge gauge_;  // Empty if it has no crowd.
-  std::optional<Rounds> rounds_;
+  std::optional<Rounds> rounds_;  // None if it has no crowd.
   std::optional<Nanos> round_ends_;
   bool is_round_alarm_set_ = false;
   std::vector<int> awaited_;

@@ -11,11 +11,8 @@ constexpr Nanos kLongestQuickJob = 80us;
 constexpr Nanos kLongestQuickJobInRounds = 1ms;  // Each hand-over then queues for a core.
 }  // namespace
 
-JobQueue::JobQueue(env::Loop& loop, std::string_view name, env::Priority priority,
-                   const Gauge& gauge)
-    : loop_(loop), priority_(priority), threads_(ThreadPool::of(name, priority)) {
-  if (gauge) deference_.emplace(gauge);
-}
+JobQueue::JobQueue(env::Loop& loop, std::string_view name, env::Priority priority)
+    : loop_(loop), priority_(priority), threads_(ThreadPool::of(name, priority)) {}
 
 bool JobQueue::add(Callback<> work, Callback<> done) {
   const bool reports = done != nullptr;
@@ -41,7 +38,6 @@ void JobQueue::close() {
   {
     std::unique_lock lock(mutex_);
     is_closed_ = true;
-    changed_.notify_all();
     dropped.swap(jobs_);
     changed_.wait(lock, [this] { return !is_running_ && servers_ == 0; });
   }
@@ -84,22 +80,12 @@ void JobQueue::serve() {
   }
   for (bool goes_on = true; goes_on;) {
     keep_to_cores_of(priority_);
-    if (deference_) defer();
     Callback<> finished = run_one();
     goes_on = has_more();  // First, so that a job which the report adds finds the queue idle.
     if (finished) loop_.post(std::move(finished));
   }
   const std::scoped_lock lock(mutex_);
   if (--servers_ == 0 && is_closed_) changed_.notify_all();
-}
-
-void JobQueue::defer() {
-  for (;;) {
-    const Nanos pause = deference_->pause(std::chrono::steady_clock::now().time_since_epoch());
-    if (pause == 0ns) return;
-    std::unique_lock lock(mutex_);
-    if (changed_.wait_for(lock, pause, [this] { return is_closed_; })) return;
-  }
 }
 
 // One trip to the loop reports every job that finishes before it arrives.

@@ -5,19 +5,16 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <optional>
 #include <thread>
 
 #include "env/loop.h"
-#include "os/crowd.h"
 
 namespace tidemark::os {
 
 // Whoever is *in charge* of it, and nobody else, runs its jobs: its own thread, or one of the loop.
 class JobQueue : public std::enable_shared_from_this<JobQueue> {
  public:
-  // With a gauge, jobs on its own thread defer to the crowd.
-  JobQueue(env::Loop& loop, std::string_view name, env::Priority priority, const Gauge& gauge = {});
+  JobQueue(env::Loop& loop, std::string_view name, env::Priority priority);
 
   // --- On the loop.
   // True if it was idle: the caller is now in charge.
@@ -44,7 +41,6 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
   static constexpr int kMostSlowness = 8;
 
   void serve();
-  void defer();
   void report();
 
   env::Loop& loop_;
@@ -54,7 +50,6 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
   std::atomic<std::size_t> finished_ = 0;
   std::atomic<int> slowness_ = 0;
   std::atomic<int> slowness_in_rounds_ = 0;
-  std::optional<Deference> deference_;  // For whoever is in charge.
 
   std::mutex mutex_;  // Guards the rest.
   std::deque<Job> jobs_;

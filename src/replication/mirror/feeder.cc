@@ -10,6 +10,8 @@ constexpr Nanos kLongestCounted = 8ms;
 // to look at the clock, so its timer is only a backstop: it runs at least this long, and to its
 // end.
 constexpr Nanos kBackstop = 2ms;
+constexpr int kFramesInAnExchange = 4;  // At most.
+constexpr Nanos kLeastGapBetweenFrames = 400us;
 constexpr std::uint64_t kBatchBytes = 128 * kKiB;  // So that the smallest journal still has them.
 
 void smooth(Nanos& usual, Nanos last) { usual += (std::min(last, kLongestCounted) - usual) / 16; }
@@ -79,6 +81,10 @@ bool Feeder::is_key_changing() const {
   return live > 1 && !targets_.named.empty() && (settled < live || targets_.named.size() > live);
 }
 
+Nanos Feeder::gap_between_frames() const {
+  return std::max(usual_exchange_ / kFramesInAnExchange, kLeastGapBetweenFrames);
+}
+
 void Feeder::exchange_with(Link& first) {
   const Nanos now = clock_.steady();
   const Lsn head = store_.head();
@@ -100,7 +106,7 @@ void Feeder::exchange_with(Link& first) {
   const bool has_a_read = vouched_for < source_.round();
   if (!exchange_) {
     if (!has_a_read && (first.end() >= head || headway_.may_rest(usual_exchange_, now))) return;
-    exchange_ = {head, source_.round(), now, now + patience_.limit()};
+    exchange_ = {head, source_.round(), now, now + patience_.limit(), now + gap_between_frames()};
     smooth(usual_gap_, now - std::exchange(last_began_, now));
   }
   if (now >= exchange_->late_at) {
@@ -108,6 +114,9 @@ void Feeder::exchange_with(Link& first) {
     ask_all();
   } else if (first.sent() < exchange_->until ||
              std::max(first.asked_for(), vouched_for) < exchange_->round) {
+    ask(first);
+  } else if (now >= exchange_->sends_more_at && first.sent() < head) {
+    exchange_->sends_more_at = now + gap_between_frames();
     ask(first);
   }
   // Until the disk has a write, the end of that is an event to come, and an answer is of no use.

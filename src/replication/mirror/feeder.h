@@ -2,7 +2,8 @@
 //
 // One answer is enough, and frames cost more than their bytes. So the neighbour that is furthest
 // ahead is asked, one exchange at a time: frames grow instead of multiplying when the nodes are
-// busy. The other gets records in batches, and is asked at once only if the first is late.
+// busy. A slow exchange takes a few more frames along, or each write would wait for two. The other
+// gets records in batches, and is asked at once only if the first is late.
 //
 // It decides only how soon an answer comes. Which answers count is takeover/guard.h's to say.
 #pragma once
@@ -41,11 +42,13 @@ class Feeder {
     Round round{};
     Nanos began{};
     Nanos late_at{};
+    Nanos sends_more_at{};
   };
 
   Link* foremost() const;
   Round vouched() const;
   bool is_key_changing() const;
+  Nanos gap_between_frames() const;
   void exchange_with(Link& first);
   static void ask(Link& link);
   void ask_all();
