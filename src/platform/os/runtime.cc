@@ -43,16 +43,12 @@ class SystemRuntime final : public Runtime {
     TRY(clock);
     clock_ = std::move(*clock);
     reactor_ = Reactor::create(*clock_);
-<<<<<<< HEAD
     if (found != config.nodes.end() && is_a_crowd(nodes_on_this_machine(config))) {
       reactor_->join_crowd(gauge_of_this_machine());
       keep_cores_together();
     }
-    auto network = make_network(config, identity, *clock_, *reactor_, {}, introducer, &excuse_);
-=======
     auto network =
         make_network(config, identity, *clock_, *reactor_, {}, introducer, &excuse_, &gate_);
->>>>>>> main
     TRY(network);
     network_ = std::move(*network);
     return {};

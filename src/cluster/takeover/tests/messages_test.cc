@@ -63,6 +63,42 @@ TEST(Messages, ABusyShardSpacesItsExchangesByItsDiskAndNoWriteWaitsForThat) {
   site.network().tap([](const auto&, const auto&) {});
 }
 
+TEST(Messages, OnASlowNetworkAWriteWaitsForOneRoundTripAndFewAskBothNeighbours) {
+  constexpr Nanos kRoundTrip = 3ms;
+  constexpr int kWrites = 4000;
+  Site site(19);
+  std::string counted;
+  int frames = 0;
+  site.network().tap([&](const fake::Network::Route& route, const env::Message&) {
+    if (route.from == counted && route.service == mirror::kKeeperService && !route.is_reply) {
+      ++frames;
+    }
+  });
+  ASSERT_OK(site.start_mirrored());
+  site.traffic().stop();
+  site.network().inside_sites().delay = {kRoundTrip * 2 / 5, kRoundTrip * 3 / 5};
+  const int writer = site.leader() + 1;
+  site.machine(host(writer)).timing() = {.slow_job_chance = 0, .disk = 500us};
+  site.run_for(1s);
+  counted = host(writer);
+  std::vector<Nanos> took;
+  for (int write = 0; write < kWrites; ++write) {
+    site.client(writer).write(
+        {0, write % 256 * 512ULL, 512}, false,
+        [&, sent = site.world().now()] { took.push_back(site.world().now() - sent); });
+    site.run_for(write % 5 * 50us);
+  }
+  site.run_for(1s);
+  ASSERT_EQ(took.size(), kWrites);
+  std::ranges::sort(took);
+  RecordProperty("p50_us", static_cast<int>(took[kWrites / 2] / 1us));
+  RecordProperty("p99_us", static_cast<int>(took[kWrites * 99 / 100] / 1us));
+  RecordProperty("frames", frames);
+  EXPECT_LT(took[kWrites / 2], kRoundTrip * 13 / 10);
+  EXPECT_LT(frames, kWrites / 5);
+  site.network().tap([](const auto&, const auto&) {});
+}
+
 TEST(Messages, ANeighbourThatHangsCostsAWriteUnderThreeMilliseconds) {
   for (const int neighbour : {1, 2}) {
     Site site(17);
