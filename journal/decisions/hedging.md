@@ -28,3 +28,13 @@ In the simulator, no write of three seeds took 50 ms when both neighbours hung. 
 That fits three times the slowest of late. In those 16 s with no fault no shard went alone.
 
 What early hedging costs at the peak was not measured. `experiments/record-layer/switches.patch` has switches for that, and for the timer and the thread alone.
+
+## A limit that follows the spread
+
+It cost much. [At the peak on one machine](crowd.md), asking after eight usual exchanges in place of one raised the rate from 79,000 to 118,000 writes a second, in single runs.
+A fixed factor would give up the gain on a jittery network. So the limit now follows the time that one exchange in ten exceeds, between 0.5 and 8 ms. That bounds the added exchanges at about a tenth.
+
+## Frames during a slow exchange
+
+With one exchange at a time, a write waited for the rest of the last one and then for its own. [On sixty machines](../measurements/where-the-time-goes.md) that held the busiest volume, with 64 in flight, under its rate.
+A shard now sends what it has every quarter of a usual exchange, and 0.4 ms apart at least. A quick network sees no change. A read also no longer sends a frame ahead of the writes that came with it.

@@ -1,0 +1,62 @@
+# Many nodes on one machine
+
+## The problem
+
+With 60 + 12 nodes on 32 cores, the peak gave a write's p99 of seconds, and [the mirror lane had made that worse](../measurements/lane-cut-and-vote-together.md).
+
+## What a profile showed
+
+`bench peak --volume-size 32MiB --duration 11s` on commit 3833b579 with switches, on 32 virtual EPYC cores and tmpfs. These are single runs in this order, with every shard mirrored and every image checked.
+The early ones were also slowed by memory that the virtual machine had never touched. So the rows show where to look, and are no proof of any one gain.
+
+| | Thousands/s | p50; p99, ms | µs: source; all nodes | Runs of the loop; of a lane, for a write |
+|---|---|---|---|---|
+| As it was | 79 | 1,812; 13,400 | 212; 292 | 1.58; 0.59 |
+| No thread for the lane | 105 | 100; 9,400 | 155; 224 | 0.61 |
+| Unreplicated | 150 | 0.28; 2.8 | 83 | 0.88 |
+| Every core for every thread | 86 | 1,091; 13,200 | 204; 268 | 1.74; 0.68 |
+| The second mirror is asked after eight usual exchanges, not one | 118 | 40; 9,000 | 153; 212 | 1.04; 0.42 |
+| Every core, and no thread preempts when it wakes | 146 | 15; 2,250 | 125; 178 | 0.34; 0.23 |
+| Every core, and the loop wakes every 2 ms at most | 140 | 8.5; 7,450 | 130; 179 | 0.60; 0.25 |
+| That, with the late second mirror and no hand-overs | 133 | 13; 10,200 | 129; 181 | 0.40; 0.23 |
+| Likewise every 3 ms, and at once for a mirror's answer | **149** | **4.5; 145** | 111; 155 | 0.39; 0.22 |
+
+There were three causes.
+
+1. **The load was last, and not a host.** The worst hosts had ordinary rates, and writes of the first second ended only with the run. 13 of the load's 16 threads were always running or waiting to.
+   One that was behind sent 64 requests between two polls, and [read one reply for each volume](../bugs/the-load-left-replies-unread.md). It never recovered.
+2. **Asking the second mirror fed on itself.** On a full machine many exchanges take longer than the mean, and each of those then [cost twice as much](hedging.md#a-limit-that-follows-the-spread).
+3. **The loops spend whatever is left on wake-ups.** A lane that answers at once lets its shard make smaller frames. The scheduler favours threads that run little, so lightly loaded nodes get a turn for each write, and busy threads starve.
+
+## Rounds
+
+Where nodes crowd a machine, the loop looks for events only once a *round*. In between it wakes for its mirrors' answers alone, so a write waits for one round, and not for one at each step.
+Timers fire between rounds. It encrypts up to 256 KiB itself, runs a sync of up to 1 ms itself, and [keeps no cores apart](cores-apart.md).
+Its spare then looks for a hung sync every 20 ms, since waiting events would wake it for nearly every one.
+
+| Question | Choice | Why |
+|---|---|---|
+| Who? | A node with at least eight of its config's nodes at this machine's addresses, and one for every two cores | [Rounds were dropped once](../measurements/processor-time.md#rounds), since beside a busy engine they only add milliseconds. The config tells the two crowds apart. |
+| When? | While more threads want to run than there are cores, by `/proc/loadavg` every 10 ms | A loop's own wait says little: it averaged 0.3 ms in a collapse, and 0.4 in the best run. The count was 1 to 20 on a calm machine, and over 100 on a full one. |
+| How long? | Up to 4 ms. It grows in 160 ms, and fades in 4 s. | The next surge finds it still long. |
+
+**It gains a host with a machine of its own nothing, and changes nothing there.** In a crowd it costs a write up to 4 ms, and a cut's hold may end that much later than the 2 ms of the promise.
+The simulator has no cores, and so no rounds. To the protocols they are a loop that wakes late, which it does have.
+
+## What failed
+
+These runs of 10 s had a fault in the load, which left about an eighth of the writes unsent. They compare with each other, and with nothing else. Rounds were of 3 ms.
+
+| | p50; p99; p99.9, ms | µs, all nodes | Lag p99, s |
+|---|---|---|---|
+| Rounds alone | 5.8; 36; 65 | 178 | 0.47 |
+| With background jobs that wait up to 300 ms for a free core (`experiments/peak/deference.patch`) | 5.6; 31; 62 | 182 | 0.83 |
+| That, and rounds of 4.5 ms | 6.6; 26; 41 | 169 | 0.80 |
+| That, and rounds at the standby too | 5.3; 34; 73 | 181 | 0.95 |
+| That, and no preemption | 4.8; 32; 87 | 180 | 0.91 |
+| That, and cores apart | 5.5; 28; 64 | 178 | 0.81 |
+| That, and the heap in huge pages | 5.6; 29; 55 | 182 | 1.1 |
+| Rounds, and all background threads as `SCHED_IDLE` | 3.8; 18; 106 | 179 | 2.2 |
+
+The machine was full between the surges too, so waiting jobs had used up their time when one came. They would also delay the standby's receipts, which the pacer takes for a full link.
+`SCHED_IDLE` halves the p99, but leaves the recovery point to whatever is left over. A guess at its p99.9: a starved thread holds a lock.
