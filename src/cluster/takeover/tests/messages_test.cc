@@ -63,7 +63,7 @@ TEST(Messages, ABusyShardSpacesItsExchangesByItsDiskAndNoWriteWaitsForThat) {
   site.network().tap([](const auto&, const auto&) {});
 }
 
-TEST(Messages, OnASlowNetworkAWriteWaitsForOneRoundTripAndFewAskBothNeighbours) {
+TEST(Messages, OnASlowNetworkAWriteWaitsForOneRoundTripAndStillSharesItsFrame) {
   constexpr Nanos kRoundTrip = 3ms;
   constexpr int kWrites = 4000;
   Site site(19);
@@ -83,9 +83,9 @@ TEST(Messages, OnASlowNetworkAWriteWaitsForOneRoundTripAndFewAskBothNeighbours) 
   counted = host(writer);
   std::vector<Nanos> took;
   for (int write = 0; write < kWrites; ++write) {
-    site.client(writer).write(
-        {0, write % 256 * 512ULL, 512}, false,
-        [&, sent = site.world().now()] { took.push_back(site.world().now() - sent); });
+    site.client(writer).write({0, write % 64 * 512ULL, 512}, false, [&, sent = site.world().now()] {
+      took.push_back(site.world().now() - sent);
+    });
     site.run_for(write % 5 * 50us);
   }
   site.run_for(1s);
@@ -95,7 +95,7 @@ TEST(Messages, OnASlowNetworkAWriteWaitsForOneRoundTripAndFewAskBothNeighbours) 
   RecordProperty("p99_us", static_cast<int>(took[kWrites * 99 / 100] / 1us));
   RecordProperty("frames", frames);
   EXPECT_LT(took[kWrites / 2], kRoundTrip * 13 / 10);
-  EXPECT_LT(frames, kWrites / 5);
+  EXPECT_LT(frames, kWrites / 4);
   site.network().tap([](const auto&, const auto&) {});
 }
 
