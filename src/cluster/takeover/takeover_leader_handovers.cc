@@ -4,7 +4,8 @@
 
 namespace tidemark::takeover {
 namespace {
-constexpr Nanos kTick = 25ms;  // While one is due.
+constexpr Nanos kTick = 25ms;     // While one is due, or nearly.
+constexpr Nanos kNearlyDue = 1s;  // The leader looks more often than this while a node is away.
 // After a longer one this node was frozen, and what a seal's peers last said is out of date.
 constexpr Nanos kLongestGap = 1s;
 constexpr Nanos kTimeToAskPeers = 600ms;
@@ -63,6 +64,8 @@ void TakeoverLeader::hand_over() {
   const Nanos now = env_.clock.steady();
   const Nanos last = std::exchange(handovers_seen_at_, now);
   for (auto& [shard, state] : cases_) {
+    const Nanos left = state.absent_since ? due_in(state).value_or(0ns) : 0ns;
+    if (left > 0ns && left < kNearlyDue) handover_timer_->set(kTick);
     if (!is_due(state)) continue;
     handover_timer_->set(kTick);
     if (now - std::max(last, state.key_since) > kLongestGap &&
