@@ -42,6 +42,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The lease: an old owner answers nothing](decisions/lease.md)
 - [Linking, the allocator, and profile-guided builds](decisions/linking.md)
 - [Local copies](decisions/local-copies.md)
+- [A lock is kept by each copy and told to the source, and a write limit paces the socket](decisions/locks-and-limits.md)
 - [The manual](decisions/manual.md)
 - [Block devices and targets](decisions/map.md)
 - [Changing the members and the volumes](decisions/members.md)
@@ -103,6 +104,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 
 ## Measurements
 
+- [A cut's stages, and what they cost](measurements/a-cuts-stages.md)
 - [Measuring bursts and outages](measurements/backlog-runs.md)
 - [Baseline](measurements/baseline.md)
 - [What the fixes of format 4 cost](measurements/costs-of-format-4.md)
@@ -246,6 +248,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N200: after half a rollback, `rejoin` called a sound disk old](bugs/half-a-rollback-passes-for-an-old-disk.md)
 - [Half a rollback could be served, and its snapshots lost](bugs/half-a-rollback.md)
 - [`status` promised handovers that a lost host did not get (N21, N98)](bugs/handover-promised-before-mirrors.md)
+- [After a handover at a promoted site, split databases stayed down](bugs/heir-asks-anew-at-each-commit.md)
 - [N157: an heir that was still applying trims never served](bugs/heir-hangs-after-many-trims.md)
 - [A full history passed `history.size` between two checks](bugs/history-passes-its-size.md)
 - [Seven holes beside the vote](bugs/holes-beside-the-vote.md)

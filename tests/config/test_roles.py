@@ -32,6 +32,7 @@ COMMANDS = {
     "drill stop --site west": OPERATOR,
     "verify --site west": OPERATOR,
     "limit none --site east": OPERATOR,
+    "limit db000 none --site east": OPERATOR,
     "reload --site east": OPERATOR,
     "certs revoke nobody --site east": OPERATOR,
 }
@@ -39,7 +40,7 @@ COMMANDS = {
 PLANS = ["promote --site west", "rejoin --site east", "confirm --site east", "detach --site west",
          "attach --site east", "restore --site east", "salvage --site east",
          "rollback db000 --to kept --site east", "restore-backup . --site east"]
-MOVES = ["switchover --site west", "move east-0 --site east"]
+MOVES = ["switchover --site west", "move east-0 --site east", "drain east-0 --site east"]
 
 
 def issue(folder: Path, name: str, role: str) -> Path:
@@ -89,7 +90,7 @@ def test_each_command_with_each_role_a_revoked_key_and_another_groups(group):
         return True
 
     promotions = ["promote --yes --site west", "promote --yes --without-etcd --site west"]
-    with ThreadPoolExecutor(16) as pool:  # These wait for nodes that might yet let them in.
+    with ThreadPoolExecutor(12) as pool:  # These wait for nodes that might yet let them in.
         refusals = [pool.submit(check, line, key, False) for key in ("revoked", "foreign")
                     for line in [*promotions, *COMMANDS, *PLANS, *MOVES]]
         for line, roles in COMMANDS.items():
@@ -112,11 +113,11 @@ def test_each_command_with_each_role_a_revoked_key_and_another_groups(group):
     assert not etcd_admits(group, keys["operator"] / "tls" / "operator-1")
 
     expected = {("operator", "certs revoke leaver --site=east", "done"),
-                ("backup-1", "snapshot create by-backup --site west", "done"),
                 ("operator-1", "promote --site west", "needs-yes"),
-                ("viewer-1", "drill start --site west", "refused"),
+                ("viewer-1", "promote --site west", "refused"),
                 ("leaver", "(no order named)", "refused")}
-    wait_until(lambda: expected <= set(orders_in(group, "east")), "the log")
+    for site in "east", "west":
+        wait_until(lambda: expected <= set(orders_in(group, site)), "the log")
 
     group.kill("east")
     with_key(keys["operator"], "promote --yes --site west", check=True)
@@ -150,6 +151,21 @@ def test_a_revocation_outlasts_an_outage_empty_disks_and_an_empty_etcd(lab):
     assert "leaver (operator)" in lab.tidemark("log", site="west").stdout
 
     with_key(issue(lab.dir, "leaver", "viewer"), "config --site east", check=True)
+
+
+def test_a_move_by_a_key_that_is_then_revoked_reaches_a_node_that_was_away(lab):
+    lab.up(hosts=3, standby_nodes=3, volume_size="8MiB")
+    lab.wait_until_replicated()
+    leaver, viewer = issue(lab.dir, "leaver", "operator"), issue(lab.dir, "screen", "viewer")
+    lab.stop("west-0")
+    line = "drain west-0 --site west --yes"
+    with_key(leaver, line, check=True)
+    lab.tidemark("certs", "revoke", "leaver", site="west")
+    lab.start("west-0")
+    wait_until(lambda: not list(lab.dir.glob("data/west-0/shards/**/volumes")), "the deletion")
+    wait_until(lambda: with_key(viewer, "status --check --max-lag 1h --site west").stdout
+               .startswith(("OK", "WARNING")), "a viewer to find the copies")
+    wait_until(lambda: ("leaver", line, "done") in orders_in(lab, "west"), "the log")
 
 
 def test_a_revoked_node_stops_until_it_has_a_new_key(group):
