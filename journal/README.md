@@ -21,6 +21,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Compression](decisions/compression.md)
 - [Which config a cut belongs to](decisions/config-of-a-cut.md)
 - [Serving on cores of its own](decisions/cores-apart.md)
+- [Many nodes on one machine](decisions/crowd.md)
 - [Which exchanges bound the leader's clock](decisions/cut.md)
 - [Durable answers, and the journal that makes them cheap](decisions/durable-answers.md)
 - [Failing over between etcd members](decisions/etcd-client.md)
@@ -153,6 +154,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 
 ## Bugs
 
+- [A handover waited for the leader's next look](bugs/a-handover-waited-for-the-next-look.md)
 - [A test missed the overwriting that it waited for](bugs/a-test-missed-the-overwriting.md)
 - [A shard that a reload added waited for all three of its voters](bugs/added-shard-awaits-all-voters.md)
 - [An added volume barred a rollback to before it (N106)](bugs/added-volume-bars-a-rollback.md)
@@ -541,6 +543,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A rolling upgrade from 0.1.0 destroyed the whole image](bugs/t-upgrade-loses-whole-image.md)
 - [`status --watch` kept the config of its start](bugs/t-watch-kept-its-config.md)
 - [System tests that failed once on a crowded machine](bugs/tests-on-a-crowded-machine.md)
+- [The load left replies unread](bugs/the-load-left-replies-unread.md)
 - [A test's thin link starved sound hosts](bugs/thin-link-with-huge-packets.md)
 - [A trim on a device that cannot zero stopped the shard's writes (N34)](bugs/trim-of-a-plain-device.md)
 - [A trusted volume went back to its old content at a move](bugs/trusted-volume-goes-back-at-a-move.md)
