@@ -64,6 +64,7 @@ class InACrowd : public LoopTest {
 };
 
 TEST_F(InACrowd, AnEventWaitsForTheNextRoundAndAnAwaitedOneDoesNot) {
+  for (int step = 0; step < 30; ++step) run_for(10ms);  // So that no stall ends the rounds.
   EXPECT_GE(time_of_turns(100, false), 50 * 600us);
 
   const Descriptor other(eventfd(1, EFD_CLOEXEC));
