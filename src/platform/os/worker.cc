@@ -8,6 +8,7 @@
 namespace tidemark::os {
 namespace {
 constexpr Nanos kLongestQuickJob = 80us;
+constexpr Nanos kLongestQuickJobInRounds = 1ms;  // Each hand-over then queues for a core.
 }  // namespace
 
 JobQueue::JobQueue(env::Loop& loop, std::string_view name, env::Priority priority)
@@ -52,8 +53,12 @@ Callback<> JobQueue::run_one() {
   lock.unlock();
   const auto began = std::chrono::steady_clock::now();
   std::exchange(job.work, nullptr)();
-  const bool was_slow = std::chrono::steady_clock::now() - began > kLongestQuickJob;
-  slowness_ = std::clamp(slowness_ + (was_slow ? 1 : -1), 0, kMostSlowness);
+  const Nanos took = std::chrono::steady_clock::now() - began;
+  const auto note = [took](std::atomic<int>& slowness, Nanos limit) {
+    slowness = std::clamp(slowness + (took > limit ? 1 : -1), 0, kMostSlowness);
+  };
+  note(slowness_, kLongestQuickJob);
+  note(slowness_in_rounds_, kLongestQuickJobInRounds);
   lock.lock();
   is_running_ = false;
   if (is_closed_) changed_.notify_all();

@@ -21,7 +21,9 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
   [[nodiscard]] bool add(Callback<> work, Callback<> done);
   void leave_to_own_thread();
   // Whether its recent jobs took less time than going to another thread and back does.
-  bool is_quick() const { return slowness_ < kMostSlowness / 2; }
+  bool is_quick(bool is_in_rounds) const {
+    return (is_in_rounds ? slowness_in_rounds_ : slowness_) < kMostSlowness / 2;
+  }
   void close();  // As the destructor of an env::Worker.
 
   // --- For whoever is in charge.
@@ -47,6 +49,7 @@ class JobQueue : public std::enable_shared_from_this<JobQueue> {
   std::deque<Callback<>> dones_;  // Loop only.
   std::atomic<std::size_t> finished_ = 0;
   std::atomic<int> slowness_ = 0;
+  std::atomic<int> slowness_in_rounds_ = 0;
 
   std::mutex mutex_;  // Guards the rest.
   std::deque<Job> jobs_;

@@ -5,12 +5,13 @@
 namespace tidemark::mirror {
 namespace {
 
-constexpr Nanos kLeastPatience = 500us;
 constexpr Nanos kLongestCounted = 8ms;
 // To set a timer and clear it costs more than a frame does. A busy shard's events come often enough
 // to look at the clock, so its timer is only a backstop: it runs at least this long, and to its
 // end.
 constexpr Nanos kBackstop = 2ms;
+constexpr int kFramesInAnExchange = 4;  // At most.
+constexpr Nanos kLeastGapBetweenFrames = 400us;
 constexpr std::uint64_t kBatchBytes = 128 * kKiB;  // So that the smallest journal still has them.
 
 void smooth(Nanos& usual, Nanos last) { usual += (std::min(last, kLongestCounted) - usual) / 16; }
@@ -19,6 +20,7 @@ void smooth(Nanos& usual, Nanos last) { usual += (std::min(last, kLongestCounted
 
 Feeder::Feeder(env::Env env, RunSource& source, cut::Budget& budget, Callback<> on_silence)
     : clock_(env.clock),
+      loop_(env.loop),
       source_(source),
       store_(source.store()),
       budget_(budget),
@@ -33,6 +35,14 @@ void Feeder::feed() {
     end_exchange();
   }
   is_key_changing() ? ask_all() : send_batches();
+}
+
+void Feeder::feed_soon() {
+  if (std::exchange(is_feed_posted_, true)) return;
+  loop_.post(lifetime_.guard([this] {
+    is_feed_posted_ = false;
+    feed();
+  }));
 }
 
 void Feeder::tick() {
@@ -71,7 +81,9 @@ bool Feeder::is_key_changing() const {
   return live > 1 && !targets_.named.empty() && (settled < live || targets_.named.size() > live);
 }
 
-Nanos Feeder::patience() const { return std::max(usual_exchange_, kLeastPatience); }
+Nanos Feeder::gap_between_frames() const {
+  return std::max(usual_exchange_ / kFramesInAnExchange, kLeastGapBetweenFrames);
+}
 
 void Feeder::exchange_with(Link& first) {
   const Nanos now = clock_.steady();
@@ -83,6 +95,7 @@ void Feeder::exchange_with(Link& first) {
                      [&](Nanos wait) { budget_.note_mirror_wait(wait); });
   if (exchange_ && first.end() >= exchange_->until && vouched_for >= exchange_->round) {
     smooth(usual_exchange_, now - exchange_->began);
+    patience_.note_exchange(now - exchange_->began);
     silence_.note_exchange(now - exchange_->began, now);
     end_exchange();
     if (!is_busy) timer_->cancel();
@@ -93,14 +106,17 @@ void Feeder::exchange_with(Link& first) {
   const bool has_a_read = vouched_for < source_.round();
   if (!exchange_) {
     if (!has_a_read && (first.end() >= head || headway_.may_rest(usual_exchange_, now))) return;
-    exchange_ = {head, source_.round(), now, now + patience()};
+    exchange_ = {head, source_.round(), now, now + patience_.limit(), now + gap_between_frames()};
     smooth(usual_gap_, now - std::exchange(last_began_, now));
   }
   if (now >= exchange_->late_at) {
-    exchange_->late_at = now + patience();
+    exchange_->late_at = now + patience_.limit();
     ask_all();
   } else if (first.sent() < exchange_->until ||
              std::max(first.asked_for(), vouched_for) < exchange_->round) {
+    ask(first);
+  } else if (now >= exchange_->sends_more_at && first.sent() < head) {
+    exchange_->sends_more_at = now + gap_between_frames();
     ask(first);
   }
   // Until the disk has a write, the end of that is an event to come, and an answer is of no use.

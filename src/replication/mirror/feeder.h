@@ -2,7 +2,8 @@
 //
 // One answer is enough, and frames cost more than their bytes. So the neighbour that is furthest
 // ahead is asked, one exchange at a time: frames grow instead of multiplying when the nodes are
-// busy. The other gets records in batches, and is asked at once only if the first is late.
+// busy. A slow exchange takes a few more frames along, or each write would wait for two. The other
+// gets records in batches, and is asked at once only if the first is late.
 //
 // It decides only how soon an answer comes. Which answers count is takeover/guard.h's to say.
 #pragma once
@@ -10,6 +11,7 @@
 #include "cut/budget.h"
 #include "mirror/headway.h"
 #include "mirror/link.h"
+#include "mirror/patience.h"
 #include "mirror/silence.h"
 #include "mirror/stopwatch.h"
 
@@ -27,7 +29,8 @@ class Feeder {
   Feeder(env::Env env, RunSource& source, cut::Budget& budget, Callback<> on_silence);
 
   void set_targets(Targets targets) { targets_ = std::move(targets); }
-  void feed();  // Call when the journal, its disk, the round or a link has moved.
+  void feed();       // Call when the journal, its disk, the round or a link has moved.
+  void feed_soon();  // After the requests that have come with this one.
   void tick();
   bool are_all_silent() const { return is_silence_told_; }
   void time_write() { stopwatch_.add_write(store_.head()); }
@@ -39,11 +42,13 @@ class Feeder {
     Round round{};
     Nanos began{};
     Nanos late_at{};
+    Nanos sends_more_at{};
   };
 
   Link* foremost() const;
   Round vouched() const;
   bool is_key_changing() const;
+  Nanos gap_between_frames() const;
   void exchange_with(Link& first);
   static void ask(Link& link);
   void ask_all();
@@ -51,9 +56,9 @@ class Feeder {
   void on_timer();
   void end_exchange();
   std::uint64_t acks() const;
-  Nanos patience() const;
 
   const env::Clock& clock_;
+  env::Loop& loop_;
   RunSource& source_;
   const store::Store& store_;
   cut::Budget& budget_;
@@ -62,12 +67,15 @@ class Feeder {
   Nanos usual_exchange_{};
   Nanos last_began_{};
   Nanos usual_gap_;  // From the beginning of one exchange to that of the next.
+  Patience patience_;
   Silence silence_;
   bool is_silence_told_ = false;
   Callback<> on_silence_;
   Headway headway_;
   Stopwatch stopwatch_;
   std::unique_ptr<env::Timer> timer_;
+  bool is_feed_posted_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::mirror
