@@ -9,7 +9,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Bug | Test |
 |---|---|---|
 | N177 | By reading: a host that missed the reload [ships under its old hello](cuts-outrun-a-new-shard.md) after its database gained a volume in another old shard. If that shard is left behind and the source is lost before the host polls, the rest passes for whole. | None yet |
-| N149 | Where clients write, as on a promoted site, [a full disk](full-disk-ends-a-snapshot.md) still ends the oldest named snapshot on that copy, since writes may not wait for it. | None: it is the chosen trade |
+| N149 | Where clients write, as on a promoted site, [a full disk](full-disk-ends-a-snapshot.md) still ends the oldest named snapshot on that copy, even a locked one, since writes may not wait for it. | None: it is the chosen trade |
 | K26 | Under a plain name, [a dead client's delayed write](../decisions/who-may-write.md) can still land through a proxy, if its successor is behind one too, has only read or has left. The node cannot tell, and `@exclusive` ends it. | None: no fix can exist |
 | K16 | [Another group's folder](shard-of-another-group-is-promoted.md) passes if nobody who answers contradicts it: one from before the upgrade, or a promoted trial's beside an empty etcd. | None yet |
 | K10 | A site's only machine, or a host that was told `confirm`, [answers unnoted](../decisions/receipts.md), so a reset to a disk snapshot loses its writes. A site's only node can lose 3 s. | None: no fix can exist |
@@ -29,20 +29,17 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N163 | A reload that is refused for a new home advises a switchover, which does not help. | None yet |
-| N172 | A dead source site raises no alert that a dead link does not. | None yet |
-| N174 | Small wrong reports. Plain `status` can hide the line that says why there is no handover. `move` of a dead host gives up after 10 s in a backlog, though the manual says that it waits. `drill start --at` lists volumes that were added later. etcd's CORRUPT alarm is ignored. | None yet |
+| N174 | Small wrong reports. `move` of a dead host gives up after 10 s in a backlog, though the manual says that it waits. `drill start --at` lists volumes that were added later. | None yet |
 | K64 | `exports` may give [a refused name](reload-leaves-a-copy-behind.md) just after a lossy restore, if the source's etcd is silent too. | None yet |
 
 ## Security
 
 | Id | Bug | Test |
 |---|---|---|
-| K31 | [Any node's key](k31-any-nodes-key-writes-etcd.md) can write its site's etcd: stall or falsify commits, cause a handover, or cancel a switchover. | `test_a_nodes_key_cannot_delete_its_sites_records` |
+| K31 | [Any node's key](k31-any-nodes-key-writes-etcd.md) can write its site's etcd, even once it is revoked: stall or falsify commits, cause a handover, or cancel a switchover. | `test_a_nodes_key_cannot_delete_its_sites_records` |
 | K30 | [The key of marks](one-file-of-mark-keys.md#what-is-left-of-k30) follows from `ca.crt` in a group that ran format 2, or has a node with no `marks.secret`. Crafted content then makes a write fail. | `test_a_group_that_had_no_secret_takes_any_write` |
 | K32 | A node that has no config yet, or an empty disk, still believes [an unsigned epoch](e01-a-nodes-key-began-an-epoch.md). | None yet |
-| N170 | Backups need a port on which anyone can read every snapshot, and write to live volumes after a switchover. | None yet |
-| N171 | No key can be revoked. | None yet |
+| N202 | A [revoked node](../decisions/keys-and-roles.md) that the command cannot reach, and that its peers cut off first, still reaches etcd. It can then take writes that no other node gets. | None yet |
 | K33 | A reader under a volume's plain name that is killed [ends a TCP engine](../decisions/who-may-write.md) which then overwrites what it read. `@exclusive` ends that. | None yet |
 
 ## Mail is down
@@ -50,8 +47,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Bug | Test |
 |---|---|---|
 | N78 | `move`, `switchover` and `rollback` [stop databases, and then wait](commands-stop-mail-without-etcd.md), if the source's etcd fails just after they have tried it. | `test_a_switchover_is_cancelled_though_the_sources_etcd_has_failed_since` |
-| N125 | A dead host's handover that falls [within a reload that moves its copy](move-beside-a-reload.md) leaves the shard unserved. | `test_a_host_that_dies_within_a_reload_that_moves_its_copy_is_handed_over` |
-| N127 | [A switchover beside a reload](reload-beside-a-switchover.md) can give a shard to the copy that the reload is giving up, and nobody serves it. | `test_a_switchover_chooses_no_copy_that_a_reload_gives_up` |
 | N122 | After both sites restart, as in an upgrade, [all mail waits for `confirm`](waits-that-the-site-cannot-end.md) if one of two standby nodes is dead. | `test_a_source_serves_after_a_restart_with_a_dead_standby_node` |
 | N36 | A superblock that was [copied with reflinks](journal-shares-its-blocks.md) stops its shard while no block at all is free. | `test_a_shard_outlasts_a_full_disk_after_its_superblock_was_copied` |
 | N59 | A source node's first start after the upgrade [fails on a full XFS](no-start-on-a-full-xfs.md). | `test_an_upgraded_source_node_starts_on_a_full_xfs` |
@@ -59,7 +54,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K35 | By reading, a reload that removes a shard [waits on the loop](u06-role-changes-block-the-loop.md) for its store's jobs. A copy that takes an adopted file reads a folder there. All the node's shards wait, for ever on a hung disk. | `test_a_copy_takes_an_adopted_file_off_the_loop` |
 | K37 | With the link down, writes wait for `confirm` after the whole site restarts. That must stay: it may have been deposed. | None: no fix can exist |
 | K36 | A host's requests wait if both its mirrors and the source's etcd are down, even while the link is up. | `test_a_host_writes_without_its_mirrors_and_etcd` |
-| K63 | There is no handover in a site of two nodes while the link is down or behind. No third copy is made. | None yet |
+| K63 | There is no handover in a site of two nodes while the link is down or behind. A dead host's copies are made anew only by `drain`. | None yet |
 | K44 | A node's crash within [the freeze of a growth](growth-hangs-the-mapper.md) gives that kernel device errors instead of a pause. | `test_a_device_waits_through_a_crash_as_it_grows` |
 | K43 | A node that 0.1.0 started on an empty disk, and that was stopped at once, [waits for the file that its log names](upgrade-with-a-lost-disk.md) after the upgrade, and is not called lost. | `test_a_disk_that_was_lost_just_before_the_upgrade_is_called_lost` |
 | K42 | [Sixty hosts that start on four cores](g08-redial-storm.md) take over 2 min. | `test_sixty_hosts_start_on_four_cores` |
@@ -69,9 +64,9 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N185 | A node that is paused as it starts can run out of patience with a peer that starts in the same instant, and stop a shard until it is restarted. It was seen in one seed. | None yet |
 | N188 | In one seed, a client lost its volume just after a third `rollback` had ended with "nothing was changed". It is not traced. | None: seeds move with the code |
 | N192 | Seed 57002177 `--with moves` stalls a request in a site of two, after etcd went back, with the other node's disk hung and the link down. It may be [the vote's price](../decisions/votes.md), and is not traced. | None: seeds move with the code |
+| N203 | If etcd forgets a seal at a promoted site, and the owner then loses power while its only neighbour is down, it starts without the sealed tail. Its second copy has that, so the shard stops as old and needs `restore`. | None yet: seed 7400023 of e546d8ea |
 | N197 | In an upgrade from 0.2.1 with local copies, the first source host serves nothing until a second of its voters is upgraded. It used to serve at once. | `test_nodes_upgrade_one_at_a_time_under_load`, an ordinary test that now expects the wait |
 | N166 | Once [the log of checksums](../decisions/checksum-log.md) is full, evenly scattered writes to cold volumes are slowed far below nbdkit's rate. Over 840,000 places, 20,000 pages a second were not held, and writes queued for 3.5 s. | None yet |
-| N168 | A shard [stopped for lack of space](no-space-with-room-left.md) on ext4, with 70 GB free. | None yet |
 | N189 | A page of the log of checksums that is damaged in both twins costs that copy its checksums for those volumes, and repairing them is very slow. | None yet |
 
 ## A command hangs or fails
@@ -86,23 +81,22 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N180 | A promoted site refuses `rollback` while its second copy has [a trusted volume](../reviews/attacks-on-trusted-copies.md) that was never compared. By reading, that lasts until the rejoin. The fix of N71 brought this. | None yet |
 | N181 | `verify` skips the local copy, and exits 1, if the standby answers the operator but not the source. | None yet |
 | N176 | If the source dies in a reload that adds a shard, `salvage` later exits 1 for good, awaiting writes that this shard never took. It was seen twice. | None yet |
+| N204 | By reading, a source node that hears of a lock before an earlier removal refuses that config until it restarts. | None yet |
 | N173 | It does not build on Debian 13. | None yet |
 
 ## The recovery point stands still
 
 | Id | Bug | Test |
 |---|---|---|
-| K46 | [A thin route](t-bad-paths.md) goes unnoticed while no other shard writes, on a link whose round trip is 300 ms or more, or, by reading, while the shard only compares. | `test_a_thin_route_on_a_long_link_holds_no_image_back` |
+| K46 | By reading, [a thin route](t-bad-paths.md) goes unnoticed while the shard only compares. A tester once saw one stay while no other shard wrote. | None yet |
 | K47 | A host that is [over 0.6 s from its leader](t-bad-paths.md), or over 250 ms in a site of two, can hold the whole image back. `status` does not name a path that loses large packets. | `test_a_far_host_of_two_holds_no_image_back` |
 | K48 | A host still holds the whole image back if it [writes more](r04m-slow-shipper.md) than one core compresses, or than its disk reads of a backlog. | `test_a_host_that_ships_slowly_at_any_priority_holds_no_image_back` |
 | K50 | [A growth that neither standby copy can follow](h07-volume-too-large.md) stops its shard from shipping. `reload` refuses it unless both copies are away. A volume that was too large is copied only once both have room. | `test_a_growth_that_no_standby_can_follow_stalls_no_other_volume` |
 | K51 | Nothing commits while either site's etcd has no majority. | `test_cuts_commit_without_the_standbys_etcd` |
 | K52 | A host that dies with no mirrors stalls the whole image, which no fix can change. But a shard also [has none for a while](no-mirrors-after-a-change-of-volumes.md) after its volumes change. | `test_a_dead_host_with_no_mirrors_holds_no_image_back`, `AShardKeepsItsMirrorsWhenAVolumeGrows` |
-| N67 | [A host whose network flaps](flapping-host.md) holds the whole image back, as it answers before it has mirrors again. On 0.2.0, seed 90003761 ends with a lost disk that is never restored. | `test_a_host_whose_network_flaps_holds_no_image_back` |
-| K54 | [Uneven standby syncs](s01-uneven-standby-syncs.md) add up, and stall the image. So did [a starved leader](g09-starved-leader.md), which could not be repeated. | `test_standby_disks_that_stall_often_hold_no_image_back` |
+| K54 | A lag of 20 s beside [uneven standby syncs](s01-uneven-standby-syncs.md), and one beside [a starved leader](g09-starved-leader.md), were each seen once and not repeated. | None |
 | N167 | A standby with a history [takes 15,000 cold pages a second](../decisions/pipeline.md), and falls behind above that. By reading, one on block devices no longer stages in a rush. | None yet |
-| N190 | A host that wakes for 2 ms in every 0.9 s [can pause commits for 3.6 s](seldom-awake-by-luck.md), in 4 seeds of 200. It is not traced. | None yet |
-| N191 | A silent leader of the source stops cuts for about 3 s, since a shorter limit would depose one in an everyday stall. | None yet |
+| N191 | Without local copies, a silent host or leader of the source stops cuts for 3.3 s. With them it is [1.4 to 2.0 s](../decisions/vouching-mirrors.md). | None yet |
 | K56 | If the standby is promoted before it hears of a volume's removal, the old owner's copy [does not protect that volume](t-lost-rebirth.md) after the rejoin. `status` says so. | `test_a_rejoin_protects_a_volume_that_its_config_lacked` |
 | N140 | If a reload to `source_copies = 1` meets a handover and the standby then restarts, it [refuses the heir](seeds-from-95000001.md) until that is reloaded back. | `AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby` |
 
@@ -117,8 +111,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K60 | [A rollback's room](../decisions/rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
 | K40 | [A promotion that was killed](refused-promotion-stops-the-history.md) leaves the history without new points for ten minutes. | `AKilledPromotionDoesNotStopTheHistory` |
 | N159 | A promoted site [makes no point or snapshot](promoted-site-keeps-no-past.md) of a shard whose second copy is down. | None yet |
-| N161 | Adding a host ends a good copy before its successor exists, in either site. | None yet |
-| N162 | A copy that was given up keeps its disk for good, and nothing names it. | None yet |
+| N162 | A copy that an earlier release or `target_copies = 1` gave up keeps its disk, and nothing names it. | None yet |
 | K22 | With `source_copies = 1`, [a rebuilt source node](source-snapshot-on-one-copy.md) regains no second copies of snapshots or points. `status` warns of it. | `RegainedAtASource.NotByACopyThatIsNotFedAndTheStatusSaysSo`, an ordinary test of the warning |
 
 ## Gaps in the tests
@@ -132,5 +125,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
 | K75 | Looser than they were: the simulator skips its check of a disaster beside a standby node that cannot run and an etcd that has restarted, and its check of recovery if everything has forgotten the last promotion. No test has a slow unmirrored host that asks its peers for receipts, or shows that a repair mends a point. `restore-backup`, freezes and writes of over a quarter of the journal are in no random run. etcd 3.5 was not tried. |
 | K76 | [Ten tests are looser](../reviews/changed-with-the-vote.md) since the lane, the new cut and the vote. One steps round a turn just after the start that gets no point of the history. |
+| K78 | If a reload that removes a volume is under way as its database moves, the oracle does not expect the rest of that database to be renamed. Seed 7200030 of 3f80fe01 failed for that. No random run has a bandwidth cap, or uses keys, limits or locks. |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached has not been shown to fit 25 min. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |
