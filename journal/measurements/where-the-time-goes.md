@@ -189,3 +189,8 @@ The last ones were most often two hosts that had lost 2.5 cores each, and then t
 In all three runs with probes the source's leader gave up the lead, as "too slow for any node to follow its clock". It had lost 1.3 to 2.6 cores to other tenants, and in the other runs 0.1 to 0.8.
 So these runs cannot tell the probes' cost from a starved leader's. The first also had a standby node that had lost 2.2 cores, which was then replaced.
 In the last run the second leader gave up too. Then nodes that could not reach the leader asked others to lead, and **17 nodes led within 7 s**. No cut was committed for 8 s, and then for 13 s.
+
+## Commit 11b57141
+
+The questions, which again need separate machines: does the peak now hold with scattered pages, after the changes to [first writes](../bugs/no-space-with-room-left.md), [checksums](../decisions/checksum-buffers.md) and [the sharing of the link](../decisions/unused-shares.md)?
+And is the lag's p99 under 0.2 s at real size, also when a host dies?
