@@ -194,3 +194,29 @@ In the last run the second leader gave up too. Then nodes that could not reach t
 
 The questions, which again need separate machines: does the peak now hold with scattered pages, after the changes to [first writes](../bugs/no-space-with-room-left.md), [checksums](../decisions/checksum-buffers.md) and [the sharing of the link](../decisions/unused-shares.md)?
 And is the lag's p99 under 0.2 s at real size, also when a host dies?
+
+One run of each, by the method above, with no probes, on other machines. Other tenants again took 0.4 to 0.6 cores from the median source, and 1.3 to 1.6 at 90%. So the second question stays open, and no host was made to die.
+Both promoted images had every answered write.
+
+| Run; ms | A write's p50; p99 on half of the hosts | On 90% | On the last | Limit: a round trip, half | Lag p50; p99 |
+|---|---|---|---|---|---|
+| Calm, 40 s | 4.1; 22 | 10; 112 | 2,300; 18,800 | 3.5; 19 | 266; 532 |
+| Scattered pages, 60 s | 4.2; 19 | 8.3; 143 | 5,700; 14,900 | 3.2; 15 | 6,900; 11,400 |
+
+| Of four cores: half; 90% of the machines | Source | Standby | Source, scattered | Standby, scattered |
+|---|---|---|---|---|
+| The node computes | 0.27; 0.37 | 0.48; 0.60 | 0.34; 0.46 | 0.50; 0.65 |
+| Its system calls, for the disk and to send | 0.40; 0.48 | 0.68; 0.90 | 0.52; 0.66 | 0.67; 0.82 |
+| Taken by other tenants | 0.63; 1.6 | 0.48; 1.0 | 0.40; 1.3 | 0.50; 1.3 |
+| Idle, while the disk works | 0.15; 0.20 | 0.30; 0.34 | 0.21; 0.30 | 0.30; 0.34 |
+| Idle | 1.8; 2.2 | 1.3; 2.1 | 1.5; 2.1 | 1.1; 1.8 |
+| Share of the time that the disk is busy, % | 43; 60 | 54; 71 | 49; 61 | 50; 63 |
+
+**Scattered pages now fill the link, and no longer the kernel.** The standbys' system calls took 0.67 cores, as in calm, where they had taken 1.3. No copy stopped, no shard was left behind, and no host's writes were slowed.
+The lag still grew, by 0.2 s a second, but the link carried its whole cap of 300 MB/s, and the backlog grew by 112 MB/s. That load is more than this link can take.
+
+**In calm the machines still wait.** A write on half of the hosts is at 1.2 times a bare round trip. Half of the shards held a cut at 126 ms, 90% at 170 and the last at 251, against a limit of 45.
+A leader gave up the lead once, and the lag stayed under 0.6 s.
+
+**The last one was again the busiest host.** A write was in flight there for 10 to 12 ms, beside a round trip of 4 to 6, so its client's 64 allowed 5,100 to 6,200 a second on the log volume. It left 2% and 0.4% of the group's writes unsent.
+Sending frames during a slow exchange has not visibly helped it.
