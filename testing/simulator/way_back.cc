@@ -149,6 +149,16 @@ Status check_set_aside(Cluster& cluster) {
       continue;
     }
     const fake::Disk& disk = cluster.machine(node).disk();
+    // A copy that was moved away in mid-rejoin keeps the rest in its volumes, and must say so.
+    auto says_so = [&] {
+      const node::Node* host = cluster.hosts().node(node);
+      if (host == nullptr) return false;
+      const auto strays = host->status({}).stray_copies();
+      return strays.contains(part.shard) && strays.at(part.shard).contains("yet to set aside");
+    };
+    if (!cluster.config().has_copy_on(part.shard, cluster.config().nodes.at(node)) && says_so()) {
+      continue;
+    }
     const std::string folder =
         rejoin::SetAside::folder_of(folder_of(part.shard), epoch.number() - 1);
     auto lay = [&](Image image) { return with_changes(disk, folder, part, std::move(image)); };

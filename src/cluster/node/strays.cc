@@ -18,6 +18,8 @@ namespace {
 constexpr Nanos kFirstRest = 500ms;
 constexpr Nanos kLongestRest = 10s;
 constexpr std::array kTreasures{"salvage", "disputed", "replaced", "removed"};
+constexpr const char* kHalfSetAside =
+    "it has writes that it has yet to set aside, so its salvage is not whole";
 
 // Beside the shards, since those may have a disk of their own.
 std::string bin_of(const config::Node& self) { return ShardDisk::folder_of(self, ".dropped"); }
@@ -37,6 +39,22 @@ Status take_away(env::Disk& disk, const config::Node& self, const std::string& s
   TRY(disk.remove(folder + "/superblock"));
   TRY(disk.sync_folder(folder));
   return disk.remove(folder);
+}
+
+bool is_setting_aside(const proto::ShardState& state) {
+  auto is_open = [](const auto& part) { return part.ByteSizeLong() != 0 && !part.has_end(); };
+  return is_open(state.rebuild()) || is_open(state.unpromoted()) ||
+         (is_open(state.fork()) && state.fork().salvaged_epoch() != 0);
+}
+
+bool is_setting_aside(env::Disk& disk, const std::string& folder) {
+  const std::string path = folder + "/superblock";
+  const auto file = disk.open(path, env::OpenMode::kExisting);
+  if (!file) return false;
+  const auto superblock = store::SuperblockFile(*file, path).peek();
+  if (!superblock) return false;
+  const auto state = wire::unpack<proto::ShardState>(superblock->state());
+  return state && is_setting_aside(*state);
 }
 
 }  // namespace
@@ -71,7 +89,9 @@ Result<Strays::Folder> Strays::inspect(env::Disk& disk, const std::string& folde
   for (const char* name : kTreasures) {
     const auto files = list_if_there(disk, folder + "/" + name);
     TRY(files);
-    if (!files->empty()) return Folder{fmt::format("{}/{} has files", folder, name)};
+    if (files->empty()) continue;
+    return Folder{is_setting_aside(disk, folder) ? kHalfSetAside
+                                                 : fmt::format("{}/{} has files", folder, name)};
   }
   const auto volumes = list_if_there(disk, folder + "/volumes");
   TRY(volumes);
@@ -90,11 +110,7 @@ Result<Strays::Folder> Strays::inspect(env::Disk& disk, const std::string& folde
   const auto state = wire::unpack<proto::ShardState>(superblock->state());
   if (!state) return fail("its state cannot be parsed");
   if (state->served_epoch() != 0) return Folder{"it may have writes that no other copy took"};
-  auto is_open = [](const auto& part) { return part.ByteSizeLong() != 0 && !part.has_end(); };
-  if (is_open(state->rebuild()) || is_open(state->unpromoted()) ||
-      (is_open(state->fork()) && state->fork().salvaged_epoch() != 0)) {
-    return Folder{"it has writes that it has yet to set aside"};
-  }
+  if (is_setting_aside(*state)) return Folder{kHalfSetAside};
   const auto held = wire::unpack<ship::proto::Progress>(superblock->checkpoint().note());
   Folder found{.epoch = state->record().epoch().number(),
                .era = held ? ship::era_of(Lsn{held->exact().lsn()}) : 0};

@@ -166,7 +166,7 @@ TEST(CopyMove, SnapshotsAndPointsGoAlongInBothSites) {
   {
     inspect::SiteSnapshots snapshots(rig.console("west").env(), rig.config(), "west");
     ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>(
-        [&](auto done) { snapshots.create({.name = "kept", .lock = 1h}, done); }));
+        [&](const auto& done) { snapshots.create({.name = "kept", .lock = 1h}, done); }));
   }
   rig.run_for(3s);
   const Nanos reach{rig.history_on("west-0").reach_ns()};
@@ -204,8 +204,9 @@ TEST(CopyMove, ASnapshotWhoseVolumesWereAllRemovedHoldsNothingUp) {
   rig.run_for(3s);
   {
     inspect::SiteSnapshots snapshots(rig.console("west").env(), rig.config(), "west");
-    ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>(
-        [&](auto done) { snapshots.create({.name = "kept", .databases = {"spare"}}, done); }));
+    ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>([&](const auto& done) {
+      snapshots.create({.name = "kept", .databases = {"spare"}}, done);
+    }));
   }
   rig.traffic().client("east", "spare.data").stay_away();
   rig.run_for(1s);

@@ -53,7 +53,7 @@ void Group::start(const std::string& node) {
 
 Status Group::reload(admin::ReloadOptions options) {
   admin::Desk reloading = desk();
-  return files_.reload(reloading, files_.add(file), options);
+  return files_.reload(reloading, files_.add(file), std::move(options));
 }
 
 Status Group::hand(const std::string& node, bool waits) {
