@@ -110,11 +110,11 @@ void Hosts::give_own_file(const std::string& name, config::Config file) {
 }
 
 Status Hosts::reload(admin::Desk& desk, admin::ReloadOptions options) {
-  return texts_.reload(desk, files_.back().document, options);
+  return texts_.reload(desk, files_.back().document, std::move(options));
 }
 
 Status Hosts::reload(admin::Desk& desk, config::Config file, admin::ReloadOptions options) {
-  return texts_.reload(desk, texts_.add(std::move(file)), options);
+  return texts_.reload(desk, texts_.add(std::move(file)), std::move(options));
 }
 
 Status Hosts::hand(const std::string& name) {

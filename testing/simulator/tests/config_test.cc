@@ -44,7 +44,7 @@ class GroupConfig : public testing::Test {
     std::string said;
     admin::Desk desk(cluster.console(site).env(), cluster.config(), await_in(cluster.world()),
                      [&](const std::string& line) { said += line + "\n"; });
-    const Status outcome = hosts.reload(desk, options);
+    const Status outcome = hosts.reload(desk, std::move(options));
     return outcome ? said : outcome.error().message;
   }
   // As 0.1.0 leaves a group.

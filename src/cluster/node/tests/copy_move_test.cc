@@ -362,6 +362,21 @@ TEST(CopyMove, ADeadHostsCopiesAreMadeAnewAndItKeepsWhatOnlyItMayHave) {
   EXPECT_OK(rig.settle());
 }
 
+TEST(CopyMove, AShardsOnlyGoodCopyLeavesOnlyOnceAnotherHasItAll) {
+  Rig rig;
+  ASSERT_OK(rig.start());
+  rig.machine("west-0").kill();
+  rig.run_for(5s);
+  ASSERT_OK(rig.move_copy("west-1", "west-3"));
+  rig.run_for(15s);
+  EXPECT_TRUE(rig.has_files("west-1"));
+  rig.machine("west-1").kill();
+  const std::uint64_t cut = rig.oracle().committed_cut();
+  EXPECT_OK(rig.await("commits", [&] { return rig.oracle().committed_cut() > cut + 10; }));
+  EXPECT_OK(rig.promote("west"));
+  EXPECT_OK(rig.read_back("west"));
+}
+
 TEST(CopyMove, AnOldCopyStaysWhileAMemberIsAwayOrItHasSalvage) {
   Rig rig;
   ASSERT_OK(rig.start());
