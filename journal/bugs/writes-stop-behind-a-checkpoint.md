@@ -4,6 +4,7 @@
 
 **Cause.** A checkpoint read ahead only among the leaves of one GiB, which on such a volume are one or two. It took the volumes in turn, and the journal admitted writes at full speed until it was full.
 
-**Fix.** [Checksums wait in a log](../decisions/checksum-log.md). A merge is bounded, reads 512 runs ahead, and takes volumes side by side. `Pacer` slows writes before the journal fills, and `status` says so.
+**Fix.** [Checksums wait in a log](../decisions/checksum-log.md). A merge is bounded, reads ahead, and takes volumes side by side. `Pacer` slows writes before the journal fills, and `status` says so.
+Once that log was full, each page still cost a leaf. [Buffers in the tree](../decisions/checksum-buffers.md) ended that.
 
-**Tests.** `SumLogTest.ScatteredWritesHardlyTouchTheTree`, `SumLogTest.MemoryAndFilesStayBounded` and `Pacer.*`. `tidemark-lab bench cold` gives the times.
+**Tests.** `SumLogTest.ScatteredWritesHardlyTouchTheTree`, `SumLogTest.MemoryAndFilesStayBounded`, `SumBuffers.*` and `Pacer.*`. `tidemark-lab bench cold` gives the times.

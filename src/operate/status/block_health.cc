@@ -77,7 +77,7 @@ Problems block_problems(const admin::proto::ShardStatus& shard) {
          fmt::format("slows the writes to {} down, because its disk does not keep up with {}",
                      shard.name(),
                      shard.has_full_checksum_log()
-                         ? "them. They are so scattered that each also rewrites a page of checksums"
+                         ? "them. They are so scattered that their checksums cost it further writes"
                          : "them")});
   }
   if (blocks.follows_a_trust() && shard.phase() == admin::proto::ShardStatus::RECEIVING) {
