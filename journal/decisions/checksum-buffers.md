@@ -52,4 +52,7 @@ nbdkit took 23,161 on that other day, so only a paired run says which is faster.
 With two writes in flight for each volume it was 23,935, and with 16 it was 22,143 and a p99 of 21 ms for 12. The depth still follows the device, which a slow disk needs.
 
 **Disks of 5 ms** (`slow --disk` on both sides, 56,000 places, 9 s): a copy with a history kept up with 5,000 pages a second, with its applier busy for 7.4 s of them. The unmirrored source's median write took 95 ms.
-That is 19 requests' time, and was not traced.
+On a busy machine it took 65 ms even at 500 a second, and passing the cache by made no difference. It was not traced.
+
+In a longer run there, the copy fell to 1,100 pages a second and a lag of 14 s, with nearly all of its time spent reading old content. Probably what it had read ahead left the cache before it was used,
+and was then read one page at a time. That makes the next step longer still. `experiments/unreleased/read-old-content-again.patch` is an unproved mend.

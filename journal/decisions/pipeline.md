@@ -46,7 +46,7 @@ Whole groups, with the measured copy on its own XFS, one copy of one shard, and 
 | The same, until it is in the volumes | | 21 s | |
 
 The last column was measured with trial switches. The product now has those batches, and a copy that saves old content stages only if writing takes three times as long as saving.
-A step of over 512 lone pages goes past the cache at once, without waiting for writeback to fall behind.
+A step of over 512 lone pages goes past the cache at once, without waiting for writeback to fall behind. The rate with all three was not measured.
 
 **30,000 is missed.** In a group the history is also thinned meanwhile, and a copy that has fallen behind reads its journal back, which keeps it behind.
 The source's slowest write in that drain took 258 ms. The stages' overlap and the volumes in parallel were not measured apart.
