@@ -150,7 +150,9 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Design review](reviews/design-review.md)
 - [Known hard cases](reviews/hard-cases.md)
 - [Built, and left out of 0.2.0](reviews/left-out-of-0.2.0.md)
+- [The promise check of 0.3.0, 10 January 2027](reviews/promise-check-of-0.3.0.md)
 - [The promise check, 6 January 2027](reviews/promise-checks.md)
+- [What Tidemark 0.3.0 promises, and what was checked](reviews/promises.md)
 
 ## Bugs
 
