@@ -201,6 +201,11 @@ void Inquiry::note(const SourceLine& line, const Result<proto::Reply>& reply) {
   }
   if (reply && reply->standing().phase() != Standing::NOT_THE_SOURCE) {
     if (reply->standing().epoch() < shard.standing.epoch()) return;
+    // An owner that has just woken may answer after its heir, and etcd may have forgotten the heir.
+    if (reply->standing().epoch() == shard.standing.epoch() &&
+        wire::is_later(shard.standing.owner(), reply->standing().owner())) {
+      return;
+    }
     shard.node = line.node();
     shard.standing = reply->standing();
   } else if (shard.node.empty() && (!reply || shard.standing.problem().empty())) {

@@ -1,5 +1,6 @@
 // Something befalls an heir between its handover and its first answer.
 #include "node/tests/handover_rig.h"
+#include "restore/inquiry.h"
 #include "simulator/commands.h"
 
 namespace tidemark::node {
@@ -56,6 +57,31 @@ TEST(UnluckyHeir, ThatIsEmptiedIsRestoredThoughTheOldOwnerHasYetToHearOfIt) {
   rig.hosts().start("east-1");
   ASSERT_OK(rig.await("the restore", [&] { return mayhem.chores.check_all_done().has_value(); }));
   EXPECT_OK(rig.catch_up());
+}
+
+TEST(UnluckyHeir, ThatIsEmptiedIsRestoredThoughTheOldOwnerWakesAndEtcdHasForgotten) {
+  HandoverRig rig;
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.catch_up());
+  rig.machine("east-0").pause();
+  const fake::Etcd::Snapshot before = rig.world().etcd("east").snapshot();
+  ASSERT_OK(rig.await_serving("east-1"));
+  rig.run_for(2s);
+  rig.hosts().wipe("east-1");
+  rig.hosts().start("east-1");
+  rig.run_for(3s);
+  for (const char* node : {"east-1", "east-2", "west"}) rig.network().partition("east-0", node);
+
+  std::optional<Result<restore::Facts>> facts;
+  const restore::Inquiry inquiry(rig.console("east").env(), rig.config(), "east",
+                                 [&](auto found) { facts = std::move(found); });
+  rig.run_for(100ms);
+  rig.world().etcd("east").roll_back(before);
+  rig.machine("east-0").resume();
+  ASSERT_OK(rig.await("the facts", [&] { return facts.has_value(); }));
+  ASSERT_OK(*facts);
+  EXPECT_EQ((*facts)->at("s0").node, "east-1");
+  EXPECT_EQ((*facts)->at("s0").standing.phase(), restore::proto::Standing::LOST);
 }
 
 TEST(UnluckyHeir, ThatHasStoppedIsNotRemovedWithTheShard) {
