@@ -46,6 +46,22 @@ The first draft reserved every hole of a large file. But what ext4 sets aside ke
 - The file has 1 GiB or more, and the holes of all such files that this process writes exceed the disk's free space. A disk that can hold its volumes keeps ext4's order.
 - The range has a hole. Asking costs a lone overwrite 1 to 2 µs.
 
+In a lab on a quiet machine of 32 cores, with Linux 6.18: three hosts and two standby nodes, each on a lab's ext4 device of 64 GiB, with six volumes of 1 TiB. What was written fits in memory.
+`scatter.py` offered 8,000 pages a second for 30 s, and then the same pages again. One build ran with the fix off and on in turn. All runs held the rate, none met the error,
+and the first pass read back right at the source. The standby's image was not read.
+
+| Three runs each | First writes: before | After | Overwrites: before | After |
+|---|---|---|---|---|
+| The source nodes' kernel time, µs a page | 348, 346, 354 | 246, 245, 244 | 237, 238, 232 | 235, 240, 224 |
+| The standby nodes' | 413, 399, 427 | 127, 123, 124 | 151, 155, 137 | 136, 160, 145 |
+| A write's p50, ms | 1.7, 1.5, 1.6 | 1.5, 1.4, 1.3 | 1.3, 1.3, 1.2 | 1.4, 1.4, 1.3 |
+| p99 | 49, 23, 27 | 64, 35, 30 | 13, 9, 7 | 26, 38, 20 |
+| p99.9 | 152, 48, 50 | 106, 47, 42 | 29, 18, 18 | 39, 60, 33 |
+| The slowest | 254, 80, 72 | 133, 68, 56 | 56, 27, 28 | 51, 75, 50 |
+
+**The p99 was worse in every pair, for overwrites two to four times, and we do not know why.** Overwrites reserve nothing and took no more kernel time. A guess is that the pages now lie side by side on the device,
+which changes how their writeback meets the journal's syncs. The next step is the same run on XFS and on a real disk. The 72 machines were not run again.
+
 **What it costs and leaves.** A volume that is filled at random on an overbooked disk gets an extent for each page, as it does on XFS.
 Bursts of over 32 writes that each go to a new place still claim 8 MiB each. Two nodes on one file system do not count each other's holes.
 
