@@ -65,8 +65,9 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N188 | In one seed, a client lost its volume just after a third `rollback` had ended with "nothing was changed". It is not traced. | None: seeds move with the code |
 | N192 | Seed 57002177 `--with moves` stalls a request in a site of two, after etcd went back, with the other node's disk hung and the link down. It may be [the vote's price](../decisions/votes.md), and is not traced. | None: seeds move with the code |
 | N203 | If etcd forgets a seal at a promoted site, and the owner then loses power while its only neighbour is down, it starts without the sealed tail. Its second copy has that, so the shard stops as old and needs `restore`. | None yet: seed 7400023 of e546d8ea |
+| N205 | A stand-in starts again when a move changes the standby's copies of its shard, which can delay a handover past its time. It was read from one seed's log. No random run holds a handover to that time during a move. | None yet |
+| N206 | In one starved run of `test_a_host_that_is_very_far…`, a node's process ended with no log line. Twelve more runs did not repeat it. | None |
 | N197 | In an upgrade from 0.2.1 with local copies, the first source host serves nothing until a second of its voters is upgraded. It used to serve at once. | `test_nodes_upgrade_one_at_a_time_under_load`, an ordinary test that now expects the wait |
-| N166 | Once [the log of checksums](../decisions/checksum-log.md) is full, evenly scattered writes to cold volumes are slowed far below nbdkit's rate. Over 840,000 places, 20,000 pages a second were not held, and writes queued for 3.5 s. | None yet |
 | N189 | A page of the log of checksums that is damaged in both twins costs that copy its checksums for those volumes, and repairing them is very slow. | None yet |
 
 ## A command hangs or fails
@@ -82,6 +83,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N181 | `verify` skips the local copy, and exits 1, if the standby answers the operator but not the source. | None yet |
 | N176 | If the source dies in a reload that adds a shard, `salvage` later exits 1 for good, awaiting writes that this shard never took. It was seen twice. | None yet |
 | N204 | By reading, a source node that hears of a lock before an earlier removal refuses that config until it restarts. | None yet |
+| N207 | A copy that is moved off a dead host amid a rejoin never finishes its salvage. Nothing is deleted, and `status` says so. | None yet: seed 3050 of 1b53d7a2 `--with copy-moves` |
 | N173 | It does not build on Debian 13. | None yet |
 
 ## The recovery point stands still
@@ -95,7 +97,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K51 | Nothing commits while either site's etcd has no majority. | `test_cuts_commit_without_the_standbys_etcd` |
 | K52 | A host that dies with no mirrors stalls the whole image, which no fix can change. But a shard also [has none for a while](no-mirrors-after-a-change-of-volumes.md) after its volumes change. | `test_a_dead_host_with_no_mirrors_holds_no_image_back`, `AShardKeepsItsMirrorsWhenAVolumeGrows` |
 | K54 | A lag of 20 s beside [uneven standby syncs](s01-uneven-standby-syncs.md), and one beside [a starved leader](g09-starved-leader.md), were each seen once and not repeated. | None |
-| N167 | A standby with a history [takes 15,000 cold pages a second](../decisions/pipeline.md), and falls behind above that. By reading, one on block devices no longer stages in a rush. | None yet |
+| N167 | A standby with a history took [22,500 cold pages a second](../decisions/pipeline.md) in a trial of today's settings, and the aim is 30,000. On a disk of 5 ms whose cache is squeezed it [fell to 1,100](../decisions/checksum-buffers.md). By reading, one on block devices no longer stages in a rush. | None yet |
 | N191 | Without local copies, a silent host or leader of the source stops cuts for 3.3 s. With them it is [1.4 to 2.0 s](../decisions/vouching-mirrors.md). | None yet |
 | K56 | If the standby is promoted before it hears of a volume's removal, the old owner's copy [does not protect that volume](t-lost-rebirth.md) after the rejoin. `status` says so. | `test_a_rejoin_protects_a_volume_that_its_config_lacked` |
 | N140 | If a reload to `source_copies = 1` meets a handover and the standby then restarts, it [refuses the heir](seeds-from-95000001.md) until that is reloaded back. | `AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby` |
@@ -108,6 +110,9 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | N196 | On one machine that the peak fills, the source [takes a third more processor time](../measurements/lane-cut-and-vote-together.md) than on 32d0a8a7, and holds 102,000 to 123,000 writes a second, where that held 145,000. | None: see the benchmark |
+| N208 | With disks of 5 ms, an unmirrored source's [median write takes 65 to 95 ms](../decisions/checksum-buffers.md). | None: see the benchmark |
+| N209 | On ext4, [reserving first writes](no-space-with-room-left.md) raised the p99 of scattered overwrites in a lab from about 10 ms to about 25. The cause is not known. | None: see the benchmark |
+| N210 | On sixty machines with a round trip of 4 ms, [the busiest host](../measurements/where-the-time-goes.md) falls seconds behind at the peak, since its client keeps only 64 writes in flight. | None: it takes separate machines |
 | K60 | [A rollback's room](../decisions/rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
 | K40 | [A promotion that was killed](refused-promotion-stops-the-history.md) leaves the history without new points for ten minutes. | `AKilledPromotionDoesNotStopTheHistory` |
 | N159 | A promoted site [makes no point or snapshot](promoted-site-keeps-no-past.md) of a shard whose second copy is down. | None yet |

@@ -35,6 +35,7 @@ NEEDS = {
         "tests/replication/test_silent_standby.py",
         "tests/replication/test_write_costs.py",
         "tests/upgrade/test_released.py::test_a_group_that_restarts_together",
+        "tests/upgrade/test_third_format.py::test_a_store_that_its_superblock_stopped",
     ),
     "real_disk": (
         "tests/disks/test_applying.py",
