@@ -91,7 +91,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Bug | Test |
 |---|---|---|
 | K46 | By reading, [a thin route](t-bad-paths.md) goes unnoticed while the shard only compares. A tester once saw one stay while no other shard wrote. | None yet |
-| K47 | A host that is [over 0.6 s from its leader](t-bad-paths.md), or over 250 ms in a site of two, can hold the whole image back. `status` does not name a path that loses large packets. | `test_a_far_host_of_two_holds_no_image_back` |
+| K47 | A host that is [over 0.6 s from its leader](t-bad-paths.md), or starved besides, can hold the whole image back. So can one of two that is far from the other but not from etcd. `status` does not name a path that loses large packets. | `test_a_far_host_of_two_holds_no_image_back` |
 | K48 | A host still holds the whole image back if it [writes more](r04m-slow-shipper.md) than one core compresses, or than its disk reads of a backlog. | `test_a_host_that_ships_slowly_at_any_priority_holds_no_image_back` |
 | K50 | [A growth that neither standby copy can follow](h07-volume-too-large.md) stops its shard from shipping. `reload` refuses it unless both copies are away. A volume that was too large is copied only once both have room. | `test_a_growth_that_no_standby_can_follow_stalls_no_other_volume` |
 | K51 | Nothing commits while either site's etcd has no majority. | `test_cuts_commit_without_the_standbys_etcd` |

@@ -34,3 +34,9 @@ Each ran six times at a load average of about 200.
 `test_a_store_that_its_superblock_stopped_opens_whole` gave 0.2.0 as many volumes as fit, with 400 bytes to spare at the standby. In one crowded run a standby copy needed 5,400 more, and stopped before
 the first image, for which the test waited. What it had stored is not known. The test no longer waits for that image, leaves the source 2.4 kB, and demands that some writes were answered. With 9 kB it took ten times as long.
 Its six nodes each open 1,410 volumes, and it ran beside the guests' boots, where it failed twice more. So it now has cores of its own.
+
+## A reload that waited for what only it could bring
+
+`test_a_shard_that_was_added_after_its_promotion_passes_for_no_lost_disk` failed now and then, and the cause was in the product. `reload` hands a config to the standby's nodes in turns, and after each waits until
+no shard is starting that was not held up before. The shards of a deposed site that had only just started named no problem yet, and could not start until the reload had signed the epoch. So it gave up after 60 s, and a second one worked.
+It no longer waits for the shards of a site that is still in an earlier epoch.

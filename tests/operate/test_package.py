@@ -120,7 +120,8 @@ def test_manual_and_completion_know_the_commands(package):
     """)
     assert "warning" not in said
     assert "--days" in said and "How long the certificates last" in said
-    assert said.splitlines()[-3:] == ["<doctor>", "<renew>", "<--standby-hosts --standby-etcd>"]
+    assert said.splitlines()[-3:] == ["<doctor>", "<renew issue revoke>",
+                                      "<--standby-hosts --standby-etcd>"]
 
 
 def test_installed_programs_run_the_demo_and_two_sites_as_the_service_user(package):

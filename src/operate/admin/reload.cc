@@ -692,6 +692,10 @@ class Reload {
     // Those may wait for a node that is started only after the reload.
     const std::set<std::string> held_up = starting_shards(before_[site], true);
     const status::SiteStatus before = summarize(config_, site, before_[site]);
+    // Its shards may wait for the very signature that this reload brings.
+    const bool is_of_an_old_epoch = std::ranges::all_of(before_[site].nodes, [&](const auto& node) {
+      return node.second.record().epoch().number() < epoch_;
+    });
     bool has_new_epoch = false;
     TRY(await(site, "recover from the reload", [&](const status::Answers& answers) {
       has_new_epoch = answers.highest.epoch().number() > epoch_;
@@ -709,7 +713,8 @@ class Reload {
       const bool is_up = status.is_serving || status.quiesced_shards > 0;
       return has_new_epoch ||
              (std::ranges::none_of(answers.nodes, is_reloading) &&
-              std::ranges::includes(held_up, starting_shards(answers, false)) &&
+              (is_of_an_old_epoch ||
+               std::ranges::includes(held_up, starting_shards(answers, false))) &&
               status.is_promotable >= before.is_promotable && is_up >= before.is_serving);
     }));
     return has_new_epoch ? overtaken() : Status{};

@@ -175,11 +175,20 @@ Json standing_of(const status::SiteStatus& status) {
 }
 
 // Sums and lists over the nodes that answer. Over none, they are not zero or empty, but unknown.
-constexpr std::array kFromTheNodes{
-    "committed_cut",           "newest_cut",        "left_behind",    "unprotected_volumes",
-    "unconfirmed_volumes",     "pending_volumes",   "drill",          "bad_blocks",
-    "bad_blocks_found",        "bad_blocks_mended", "disputed_files", "bytes_without_checksums",
-    "certificate_seconds_left"};
+constexpr std::array kFromTheNodes{"committed_cut",
+                                   "newest_cut",
+                                   "left_behind",
+                                   "moves",
+                                   "unprotected_volumes",
+                                   "unconfirmed_volumes",
+                                   "pending_volumes",
+                                   "drill",
+                                   "bad_blocks",
+                                   "bad_blocks_found",
+                                   "bad_blocks_mended",
+                                   "disputed_files",
+                                   "bytes_without_checksums",
+                                   "certificate_seconds_left"};
 
 Json unserved_databases_of(const status::Outlook& outlook) {
   return outlook.is_service_unknown() ? Json() : Json(outlook.unserved_databases);
