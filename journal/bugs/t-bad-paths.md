@@ -122,3 +122,6 @@ the slow network is its own. A follower then holds for a patient cut, as in a la
 **Tests.** `FarNodeOfTwo.*`. On real processes, with 600 ms on one of two hosts for 48 s, the lag reached 25 s for the follower and 16 s for the leader, in one run each.
 
 **Left.** A path that is slow between the two hosts only. `AFarHostOfTwoHoldsNoImageBack` has that, as the fake etcd does not share a machine's delay. When it was made to, the lag stayed under 12 s.
+
+**A far host that is starved besides.** With three labs on two cores, a host at 600 ms left the lag over 30 s in four runs of six. With four labs on four cores it did in none of six, and in one of six on 3833b579.
+In one run of CI on a starved machine, that host's process ended with no line in its log. Those twelve runs did not repeat it, and the cause is unknown.

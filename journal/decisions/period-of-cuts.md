@@ -38,6 +38,6 @@ At 40,000 writes/s, in runs of 20 s, the lag's p99 was 97, 90 and 93 ms, against
 | Fixed at 25 ms | 118, 103 | 73, 191 | 193, 210 | 1.7, 1.5 |
 | Fixed at 100 ms | 123, 120 | 45, 91 | 179, 184 | 1.4, 1.4 |
 
-A period that grows was the best in both rounds, so it stays. But less time was stolen in its runs, 4 and 5% against 8 to 11.
+A period that grows was the best in both rounds, so it stays. But less time was stolen in its runs, 4 and 5% against 8 to 11, so this is weak evidence.
 
 Its price is on separate machines whose cores are stolen: their timers are late too, though they are 40% idle. One such run had 23 cuts a second.

@@ -19,7 +19,7 @@
 
 No stage waits for anything but its own work. The link takes 17.5, the period 25 and the date 17.8, so the least p99 that can be reported is 60.
 
-The last 20 to 25 were the report's: [a node waited twice for a far clock](../bugs/wait-for-a-clock-counted-as-lag.md#a-second-wait).
+The last 20 to 25 were the report's. By reading, [a node waited twice for a far clock](../bugs/wait-for-a-clock-counted-as-lag.md#a-second-wait). These runs were not repeated after that fix.
 
 etcd takes 3 at p50, and 6 to 10 of the p99. A promotion takes the newest cut that all hold, so `status` could report that one. It does not: a copy that restarts may
 no longer offer that cut, and the floor then voids it. The lag would have been understated.
