@@ -208,9 +208,14 @@ TEST_P(Regained, ASourcesStatusWarnsOfWhatALocalCopyLacks) {
   rig.machine("west-1").kill();
   fake::Disk& disk = rig.machine("west-1").disk();
   ASSERT_OK(disk.remove(simulator::folder_of("s0") + "/history"));
-  disk.faults().capacity = disk.bytes_used() + 9 * rig.config().journal_size / 2;
+  auto take_what_is_freed = [&] {
+    disk.faults().capacity =
+        std::min(disk.faults().capacity, disk.bytes_used() + 9 * rig.config().journal_size / 2);
+    return false;
+  };
+  take_what_is_freed();
   rig.hosts().start("west-1");
-  rig.run_for(6s);
+  rig.world().run_until(take_what_is_freed, 6s);
   EXPECT_THAT(problems(), Contains(HasSubstr("west-0's disk would end snapshot a")));
   EXPECT_THAT(problems(), Contains(HasSubstr("on west-1, snapshot a is gone")));
   disk.faults() = {};
