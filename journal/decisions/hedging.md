@@ -38,3 +38,12 @@ A fixed factor would give up the gain on a jittery network. So the limit now fol
 
 With one exchange at a time, a write waited for the rest of the last one and then for its own. [On sixty machines](../measurements/where-the-time-goes.md) that held the busiest volume, with 64 in flight, under its rate.
 A shard now sends what it has every quarter of a usual exchange, and 0.4 ms apart at least. A quick network sees no change. A read also no longer sends a frame ahead of the writes that came with it.
+
+In the simulator, with a round trip of 3 ms and 4,000 writes in 0.4 s (`Messages.OnASlowNetwork…`, one seed):
+
+| | p50; p99, ms | Frames |
+|---|---|---|
+| Before | 3.8; 5.9 | 410 |
+| The new limit alone | 3.9; 6.1 | 365 |
+| Frames during an exchange alone | 3.3; 4.0 | 891 |
+| Both | 3.3; 4.1 | 843 |
