@@ -166,7 +166,7 @@ TEST(CopyMove, SnapshotsAndPointsGoAlongInBothSites) {
   {
     inspect::SiteSnapshots snapshots(rig.console("west").env(), rig.config(), "west");
     ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>(
-        [&](auto done) { snapshots.create({.name = "kept", .lock = 1h}, done); }));
+        [&](const auto& done) { snapshots.create({.name = "kept", .lock = 1h}, done); }));
   }
   rig.run_for(3s);
   const Nanos reach{rig.history_on("west-0").reach_ns()};
@@ -204,8 +204,9 @@ TEST(CopyMove, ASnapshotWhoseVolumesWereAllRemovedHoldsNothingUp) {
   rig.run_for(3s);
   {
     inspect::SiteSnapshots snapshots(rig.console("west").env(), rig.config(), "west");
-    ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>(
-        [&](auto done) { snapshots.create({.name = "kept", .databases = {"spare"}}, done); }));
+    ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>([&](const auto& done) {
+      snapshots.create({.name = "kept", .databases = {"spare"}}, done);
+    }));
   }
   rig.traffic().client("east", "spare.data").stay_away();
   rig.run_for(1s);
@@ -359,6 +360,21 @@ TEST(CopyMove, ADeadHostsCopiesAreMadeAnewAndItKeepsWhatOnlyItMayHave) {
     return !rig.has_files("east-0") || rig.why_it_stays("east-0").contains("Delete");
   }));
   EXPECT_OK(rig.settle());
+}
+
+TEST(CopyMove, AShardsOnlyGoodCopyLeavesOnlyOnceAnotherHasItAll) {
+  Rig rig;
+  ASSERT_OK(rig.start());
+  rig.machine("west-0").kill();
+  rig.run_for(5s);
+  ASSERT_OK(rig.move_copy("west-1", "west-3"));
+  rig.run_for(15s);
+  EXPECT_TRUE(rig.has_files("west-1"));
+  rig.machine("west-1").kill();
+  const std::uint64_t cut = rig.oracle().committed_cut();
+  EXPECT_OK(rig.await("commits", [&] { return rig.oracle().committed_cut() > cut + 10; }));
+  EXPECT_OK(rig.promote("west"));
+  EXPECT_OK(rig.read_back("west"));
 }
 
 TEST(CopyMove, AnOldCopyStaysWhileAMemberIsAwayOrItHasSalvage) {
