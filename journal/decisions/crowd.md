@@ -43,6 +43,48 @@ Its spare then looks for a hung sync every 20 ms, since waiting events would wak
 **It gains a host with a machine of its own nothing, and changes nothing there.** In a crowd it costs a write up to 4 ms, and a cut's hold may end that much later than the 2 ms of the promise.
 The simulator has no cores, and so no rounds. To the protocols they are a loop that wakes late, which it does have.
 
+## What it gains
+
+Commit 78e4e530 with `experiments/peak/switches.patch`, on 32 quiet virtual EPYC cores and tmpfs, after its memory had been touched and a run of 5 s.
+*Before* switches off the rounds and the [changes to the mirrors' feeding](hedging.md#a-limit-that-follows-the-spread), and has the mended load. Runs of 30 s in turn, new first. Every image passed. Times are in ms.
+
+| | Thousands/s | Given up | p50 | p99 | p99.9 | Slowest | µs: source; all | Lag p99 | Longest hold | Mirrored, of 60 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| Before | 142 | 29,236 | 25 | 12,751 | 14,361 | 19,426 | 138; 190 | 9,798 | 20 | 59 |
+| | 150 | 0 | 8.1 | 411 | 503 | 1,012 | 128; 174 | 1,074 | 28 | 60 |
+| | 148 | 0 | 12 | 3,154 | 10,066 | 14,811 | 128; 180 | 4,832 | 20 | 59 |
+| **After** | 150 | 0 | 5.1 | 35 | 101 | 139 | 100; 149 | 340 | 12 | 60 |
+| | 150 | 0 | 5.4 | 50 | 185 | 256 | 102; 151 | 453 | 11 | 60 |
+| | 150 | 0 | 5.2 | 38 | 129 | 221 | 101; 150 | 331 | 8.4 | 60 |
+
+Single runs of 10 s, each with one difference from *after*:
+
+| | Thousands/s | p50; p99; p99.9 | µs, all nodes | Lag p99 |
+|---|---|---|---|---|
+| No rounds | 148 | 13; 2,315; 2,785 | 179 | 6,426 |
+| The old feeding of the mirrors | 150 | 6.8; 185; 264 | 162 | 626 |
+| The old load | 150 | 7.4; 1,124; 2,416 | 156 | 403 |
+| Rounds of up to 6 ms | 150 | 6.2; 116; 178 | 139 | 369 |
+| 110,000 writes due each second | 110 | 3.6; 13; 24 | 177 | 174 |
+| All background threads as `SCHED_IDLE`, in both sites | 150 | **4.1; 14; 37** | 153 | 612 |
+
+**The aims of 10 ms and 115 µs are missed.** The last row is the next lever. It needs a way back for a thread that starves, since a machine that stays full then ships nothing.
+The worst host is now the busiest, with a p99 of 102 ms against the median host's 18.
+
+| µs a write, in the first run | |
+|---|---|
+| Source | The loop 56, lanes 17, shipping 16, the applier 5, the journal 3 |
+| Standby | The loop 21, the journal and TLS 11, the applier 9, unpacking 5 |
+| Not the nodes | The load 27, etcd 9, the link 5 |
+
+Six rounds of `tidemark-lab chaos` passed with rounds forced on.
+
+### One host, where there are no rounds
+
+Single runs of 8 s. On its disk at 13,500 writes a second, p50; p99 were 0.50; 1.18 ms for nbdkit, 0.57; 1.39 before and 0.59; 1.38 after. On tmpfs, of 80,000 due it took 71,000 before and 76,000 after, and fell seconds behind both times.
+
+Without the lane's thread such a host was as quick: 0.53; 1.34 against 0.51; 1.33 at 2,500 a second, in runs of 4 s. But its neighbours are idle there. The thread stays, since it answers while a neighbour's loop is busy or between rounds.
+
 ## What failed
 
 These runs of 10 s had a fault in the load, which left about an eighth of the writes unsent. They compare with each other, and with nothing else. Rounds were of 3 ms.
