@@ -40,3 +40,8 @@ Its six nodes each open 1,410 volumes, and it ran beside the guests' boots, wher
 `test_a_shard_that_was_added_after_its_promotion_passes_for_no_lost_disk` failed now and then, and the cause was in the product. `reload` hands a config to the standby's nodes in turns, and after each waits until
 no shard is starting that was not held up before. The shards of a deposed site that had only just started named no problem yet, and could not start until the reload had signed the epoch. So it gave up after 60 s, and a second one worked.
 It no longer waits for the shards of a site that is still in an earlier epoch.
+
+## A disk that was not as full as its test said
+
+`Regained.ASourcesStatusWarnsOfWhatALocalCopyLacks` left a node half a journal less than regaining needs, counted before its restart. With one seed two of its three snapshots were regained all the same, so the node must have freed that much.
+The test now takes whatever is freed, and checks the same.
