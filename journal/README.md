@@ -118,6 +118,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Power cuts on separate machines](measurements/power-cuts.md)
 - [The processor time of a write](measurements/processor-time.md)
 - [The return trip and the daily work, at 800 volumes](measurements/return-trip.md)
+- [Rounds and hedging together](measurements/rounds-and-hedging-together.md)
 - [Six hundred hosts](measurements/scale.md)
 - [400 seeds from 98000001](measurements/seeds-from-98000001.md)
 - [2,350 seeds from 99000001](measurements/seeds-from-99000001.md)
