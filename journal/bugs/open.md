@@ -110,7 +110,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N97 | A rejoin [sends again](rejoin-resends-an-unheard-commit.md) what the standby committed just before the link was cut. | `test_a_rejoin_does_not_send_an_unheard_commit_again` |
 | K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
-| N196 | With 72 nodes on 32 cores, the peak gives a write [a p99 of 35 to 50 ms](../decisions/crowd.md), and cuts hold writes for up to 12 ms. | None: see the benchmark |
+| N196 | With 72 nodes on 32 cores, the peak gives a write [a p99 of 35 to 51 ms](../measurements/rounds-and-hedging-together.md), and cuts hold writes for up to 15 ms. | None: see the benchmark |
 | N208 | With disks of 5 ms, an unmirrored source's [median write takes 65 to 95 ms](../decisions/checksum-buffers.md). | None: see the benchmark |
 | N209 | On ext4, [reserving first writes](no-space-with-room-left.md) raised the p99 of scattered overwrites in a lab from about 10 ms to about 25. The cause is not known. | None: see the benchmark |
 | N210 | On sixty machines with a round trip of 4 ms, [the busiest host](../measurements/where-the-time-goes.md) falls seconds behind at the peak, since its client keeps only 64 writes in flight. | None: it takes separate machines |
