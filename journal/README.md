@@ -354,6 +354,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An old export name opened on other data](bugs/old-export-names-open-on-other-data.md)
 - [A refused start on an old data folder zeroed an adopted volume](bugs/old-folder-zeroes-adopted-volume.md)
 - [A replaced host shrank a volume of the standby's image](bugs/old-host-shrinks-the-image.md)
+- [N212: a cut-off owner ships past its seal to the other standby copy](bugs/old-owner-ships-past-its-seal.md)
 - [One bad block ends a shard's salvage](bugs/one-bad-block-ends-the-salvage.md)
 - [One shard's early hang-up hid a link that drops large packets](bugs/one-early-hang-up-hides-a-black-hole.md)
 - [One fault in the file of mark keys lost keys, and brought the public one](bugs/one-file-of-mark-keys.md)

@@ -8,6 +8,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
+| N212 | An owner that is cut off from its site, but reaches the standby, can [ship past its seal to the other copy](old-owner-ships-past-its-seal.md). After the handover, that copy's committed image is wrong. | None yet: seed 9200016 of cfa9821b `--with moves` |
 | N177 | By reading: a host that missed the reload [ships under its old hello](cuts-outrun-a-new-shard.md) after its database gained a volume in another old shard. If that shard is left behind and the source is lost before the host polls, the rest passes for whole. | None yet |
 | N149 | Where clients write, as on a promoted site, [a full disk](full-disk-ends-a-snapshot.md) still ends the oldest named snapshot on that copy, even a locked one, since writes may not wait for it. | None: it is the chosen trade |
 | K26 | Under a plain name, [a dead client's delayed write](../decisions/who-may-write.md) can still land through a proxy, if its successor is behind one too, has only read or has left. The node cannot tell, and `@exclusive` ends it. | None: no fix can exist |
@@ -85,6 +86,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N176 | If the source dies in a reload that adds a shard, `salvage` later exits 1 for good, awaiting writes that this shard never took. It was seen twice. | None yet |
 | N204 | By reading, a source node that hears of a lock before an earlier removal refuses that config until it restarts. | None yet |
 | N207 | A copy that is moved off a dead host amid a rejoin never finishes its salvage. Nothing is deleted, and `status` says so. | None yet: seed 3050 of 1b53d7a2 `--with copy-moves` |
+| N213 | Two seeds of cfa9821b `--with rollback` leave the operator stuck, and are not traced. In 9300069 a shard never ships, as "the standby is storing the list of volumes". In 9300141 a promoted shard's lost disk is never restored. | None: seeds move with the code |
 | N173 | It does not build on Debian 13. | None yet |
 
 ## The recovery point stands still
@@ -131,6 +133,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
 | K75 | Looser than they were: the simulator skips its check of a disaster beside a standby node that cannot run and an etcd that has restarted, and its check of recovery if everything has forgotten the last promotion. No test has a slow unmirrored host that asks its peers for receipts, or shows that a repair mends a point. `restore-backup`, freezes and writes of over a quarter of the journal are in no random run. etcd 3.5 was not tried. |
 | K76 | [Ten tests are looser](../reviews/changed-with-the-vote.md) since the lane, the new cut and the vote. One steps round a turn just after the start that gets no point of the history. |
-| K78 | If a reload that removes a volume is under way as its database moves, the oracle does not expect the rest of that database to be renamed. Seed 7200030 of 3f80fe01 failed for that. No random run has a bandwidth cap, or uses keys, limits, locks or rounds. [Five tests are looser](../reviews/promise-check-of-0.3.0.md#tests-that-changed). |
+| K78 | If a reload that removes a volume is under way as its database moves, the oracle does not expect the rest of that database to be renamed. Seed 7200030 of 3f80fe01 failed for that. No random run has a bandwidth cap, or uses keys, limits, locks or rounds. [Five tests are looser](../reviews/promise-check-of-0.3.0.md#tests-that-changed), and so is [the simulator](../reviews/promise-check-of-0.3.0.md#the-last-build). |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached has not been shown to fit 25 min. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |

@@ -1,7 +1,7 @@
 # The promise check of 0.3.0, 10 January 2027
 
-**No run lost an answered write, gave a wrong read, had two owners or showed an image that was no prefix.** But this check is thin, and it
-did not run on the last product code. [The list of promises](promises.md) says how often each was checked.
+**No run lost an answered write, gave a wrong read, had two owners or showed an image that was no prefix.** But this check is thin, and
+only [a few runs](#the-last-build) had the last product code. The simulator did find [a wrong image](../bugs/old-owner-ships-past-its-seal.md). [The list of promises](promises.md) says how often each was checked.
 
 **Method.** As in [the earlier checks](promise-checks.md), by somebody who wrote none of the product. The rig found its 16 planted faults.
 62 runs recorded 1.07 million writes, 400,000 reads, 398 images, 221 power cuts and 850 changes of a volume's host. 40 raised no alarm.
@@ -86,3 +86,15 @@ A second reader went through the existing tests that changed from 3833b579 to 48
 - 61 of the 87 older scenarios, among them all with faults that last, and the walk through random commands.
 - A drain of a dead host that ran to its end, and moves beside a switchover, a reload or a rollback.
 - Real engines, kernel devices but for the cases, clocks, large volumes of data, and the 1 and 2 ms.
+
+## The last build
+
+A second checker had four minutes on the programs of cfa9821b, at a load of 110. Its 14 runs had 283,000 writes, and no loss, wrong read, second owner or broken prefix.
+Hedging, frames, hung mirrors, far hosts, power cuts and handovers ran to their end. Moves, races, rosters and the promoted site were cut short. One run waited for `confirm` (K37). A follower of two at 600 ms lagged 29.4 s, of the 30 allowed.
+Three of the four cases of placement are right. `moved-copy-keeps-its-disk` expects a reload to move a copy, and passes with `move --to` instead.
+
+It also found the simulator looser in these places:
+
+- `check_set_aside` believes a departed copy's message, and does not look whether its volumes keep the writes (N207).
+- `survive_a_lost_host` now runs before any copy moves, since four seeds failed (N205). It skips many runs that begin with a failover.
+- `carry_out` excuses one more refusal, and the seed that showed the need was not replayed.
