@@ -14,3 +14,14 @@ The report's p99.9 and slowest request were not kept.
 
 The unmirrored costs are those of the receipts. The lag's was not foreseen. By reading, the copy is no further behind: the two standby nodes each read a clock across
 the link before they answer, and the time that a survey takes is added to its figure. A site of three nodes would not pay it. That was not run.
+
+## Costs that were not measured
+
+- A `restore` onto another machine, and a reload that removes a silent host's shard, take at least 4 s.
+- Checksums take 0.8% of the data, up from 0.4%, and one more descriptor for each volume.
+- A copy with a history flushes once more for each batch. A rebuilt copy also copies the history.
+- A rollback sends 4 KiB of checksums across the link for each 2 MiB that have changed.
+- Each node reads two others' clocks twice a second. A status takes one more round trip, which in a site of one or two nodes crosses the link.
+- A write of over a quarter of the journal can wait for a checkpoint, and the shard's other writes wait behind it.
+- A handover waits if both the owner and the shard's third voter are dead. With local copies, a host that stalls for over 1 s is stood in for, but restarts no database.
+- A database that loses only some of its mapped devices restarts up to 5 s later.
