@@ -91,7 +91,7 @@ Status restore_without_yes(Mayhem& m, Chore& chore, admin::Desk& /*desk*/) {
   return chore.await<Status>([&](const auto& done) {
     auto decline = [](const restore::Plan&) -> Status { return fail("add --yes"); };
     restoration.emplace(m.cluster.console(site).env(), held, site, 0,
-                        restore::Restoration::Events{decline, done});
+                        restore::Restoration::Events{decline, done, /*may_agree_to_a_loss=*/false});
   });
 }
 

@@ -249,10 +249,12 @@ Status restore_shards(Session& session, const RestoreOptions& options) {
     if (!plan.shards.empty()) ticker.emplace(session.env().loop, say_progress);
     return {};
   };
+  const bool may_lose = options.yes || !options.may_lose_on.empty();
   auto run = [&] {
     return session.await<Status>([&](auto done) {
       restoration.emplace(session.env(), session.config(), session.site(), *rate,
-                          restore::Restoration::Events{confirm, done}, options.without_standby);
+                          restore::Restoration::Events{confirm, done, may_lose},
+                          options.without_standby);
     });
   };
   Status outcome = run();

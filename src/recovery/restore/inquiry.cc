@@ -30,6 +30,8 @@ void note_shipping(const status::Answers& source, Facts& facts) {
     for (const admin::proto::ShardStatus& shard : status.shards()) {
       if (!facts.contains(shard.name())) continue;
       facts[shard.name()].backlog_bytes += shard.backlog_bytes();
+      facts[shard.name()].is_stuck |=
+          shard.is_absent() && shard.phase() == admin::proto::ShardStatus::STOPPED;
       facts[shard.name()].awaits_confirm |=
           shard.is_absent() &&
           status::code_named(shard.problem_code()) == status::Code::kNeedsConfirm;

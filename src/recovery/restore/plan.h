@@ -30,6 +30,7 @@ struct ShardFacts {
   bool was_promoted_as_it_stood = false;    // The operator chose no earlier image than there was.
   mirror::KeyState key;
   bool awaits_confirm = false;  // Its stand-in passes on no cut until the operator trusts the seal.
+  bool is_stuck = false;        // For that or another cause, nobody can stand in for it now.
   std::uint64_t backlog_bytes = 0;
   // The last commit of the other site that covered it. Unknown unless a node there follows a leader
   // that has etcd.

@@ -159,6 +159,7 @@ bool Restoration::is_worth_waiting(const Plan& plan, const Facts& facts) {
   std::uint64_t delivered = 0;
   Nanos patience = kTakeoverPatience;
   bool may_ship = false;
+  bool is_stuck = false;
   for (const ShardPlan& shard : plan.shards) {
     if (shard.is_lost) delivered += shard.cut_position.lsn() + std::to_underlying(shard.received);
     if (shard.may_get_better && shard.has_image() &&
@@ -166,6 +167,7 @@ bool Restoration::is_worth_waiting(const Plan& plan, const Facts& facts) {
         shard.cut_position.lsn() < shard.key.shard_key.end()) {
       patience = kTailPatience;
       may_ship |= !facts.at(shard.shard).awaits_confirm;
+      is_stuck |= facts.at(shard.shard).is_stuck;
     }
   }
   if (std::ranges::none_of(plan.shards, &ShardPlan::may_get_better)) return false;
@@ -176,9 +178,12 @@ bool Restoration::is_worth_waiting(const Plan& plan, const Facts& facts) {
   const bool is_draining = may_ship && backlog < least_backlog_;
   if (is_draining) least_backlog_ = backlog;
   if (std::exchange(delivered_, delivered) != delivered || is_draining) {
-    patient_until_ = env_.clock.steady() + patience;
+    progress_at_ = env_.clock.steady();
+    patient_until_ = progress_at_ + patience;
   }
-  return true;
+  // Even that can pass by itself, so a run that may give those writes up waits all its time.
+  return !is_stuck || events_.may_agree_to_a_loss ||
+         env_.clock.steady() < progress_at_ + kTakeoverPatience;
 }
 
 auto Restoration::then(std::size_t count, Step next) {

@@ -27,6 +27,8 @@ class Restoration {
     // Before each plan changes anything. An error ends the run.
     std::move_only_function<Status(const Plan&)> confirm;
     Callback<Status> done;  // May destroy this object.
+    // False if `confirm` will refuse any loss. Last writes that are stuck are then not waited for.
+    bool may_agree_to_a_loss = true;
   };
 
   // `site` is the source, and `env` has its etcd. `rate` is Meter's, and `without_standby`
@@ -105,6 +107,7 @@ class Restoration {
   Nanos leases_end_at_{};
   std::uint64_t least_backlog_ = UINT64_MAX;
   std::uint64_t delivered_ = 0;
+  Nanos progress_at_{};
   Nanos patient_until_{};
   Step timed_step_ = &Restoration::inquire;
   std::unique_ptr<env::Timer> timer_;
