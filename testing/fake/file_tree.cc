@@ -43,11 +43,13 @@ std::shared_ptr<Inode> copy_as_synced(const Inode& inode) {
   return copy;
 }
 
-void visit_files(Inode& inode, const std::string& path,
+void visit_files(Inode& inode, std::string& path,
                  const std::function<void(const std::string&, SparseFile&)>& visit) {
   if (!inode.is_folder) visit(path, inode.content);
+  const std::size_t length = path.size();
   for (const auto& [name, child] : inode.entries) {
-    visit_files(*child, fmt::format("{}/{}", path, name), visit);
+    visit_files(*child, path.append("/").append(name), visit);
+    path.resize(length);
   }
 }
 
@@ -84,7 +86,8 @@ Result<std::shared_ptr<Inode>> FileTree::find_folder(const std::string& path) co
 
 void FileTree::for_each_file(
     const std::function<void(const std::string&, SparseFile&)>& visit) const {
-  visit_files(*root_, "", visit);
+  std::string path;
+  visit_files(*root_, path, visit);
 }
 
 Result<FileTree::Name> FileTree::name_of(const std::string& path) const {

@@ -44,12 +44,15 @@ std::uint64_t SparseFile::bytes_needed_for(env::Range range) const {
 
 void SparseFile::read(std::uint64_t offset, std::span<char> out) const {
   if (out.empty()) return;
-  std::memset(out.data(), 0, out.size());
   const std::uint64_t end = pages_to_hold(offset + out.size());
+  std::uint64_t filled = 0;
   for (auto it = pages_.lower_bound(page_of(offset)); it != pages_.end() && it->first < end; ++it) {
     const Overlap part({offset, out.size()}, it->first);
+    std::memset(out.data() + filled, 0, part.in_range - filled);
     std::memcpy(out.data() + part.in_range, it->second->data() + part.in_page, part.length);
+    filled = part.in_range + part.length;
   }
+  std::memset(out.data() + filled, 0, out.size() - filled);
 }
 
 void SparseFile::read_synced(std::uint64_t offset, std::span<char> out) const {

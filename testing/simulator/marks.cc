@@ -73,15 +73,15 @@ Holes MarkWatch::unplaced_marks(const std::string& node, const Part& part) {
   auto& places = beneath_[{node, hosts_.swapped_at(node), part.name}];
   auto before = std::exchange(places, {});
   Holes marks;
-  for (const std::string& path : disk.files()) {
-    if (!path.contains(".unplaced/") || path.ends_with(".new")) continue;
-    const auto superblock = read_superblock(disk, folder_of(part.shard));
-    if (!superblock) break;
-    for (const store::pb::Volume& volume : superblock->volumes()) {
-      const std::string folder = fmt::format("{}/checksums/{}.unplaced/", folder_of(part.shard),
-                                             volume.checksums().serial());
-      const auto place = place_of(part, volume_id(volume.name()));
-      if (!place || !path.starts_with(folder)) continue;
+  const auto superblock = read_superblock(disk, folder_of(part.shard));
+  if (!superblock) return marks;
+  for (const store::pb::Volume& volume : superblock->volumes()) {
+    const std::string folder = fmt::format("{}/checksums/{}.unplaced/", folder_of(part.shard),
+                                           volume.checksums().serial());
+    const auto place = place_of(part, volume_id(volume.name()));
+    if (!place || disk.peek(folder) == nullptr) continue;
+    for (const std::string& path : disk.files()) {
+      if (!path.starts_with(folder) || path.ends_with(".new")) continue;
       const std::uint64_t at = std::stoull(path.substr(folder.size())) * kBlockBytes;
       const Bytes there = block_on(hosts_, node, volume_path(part, {.name = volume.name()}), at);
       places[path] = before.try_emplace(path, there).first->second;
