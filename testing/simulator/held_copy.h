@@ -27,6 +27,11 @@ std::optional<Image> read_held_cut(const fake::Disk& disk, const std::string& fo
 std::optional<Image> read_applied(const fake::Disk& disk, const std::string& folder,
                                   const Part& part);
 
+// What a copy that is amid a rejoin has of the image that it was deposed with. It is right wherever
+// nothing was set aside. None if it is amid no rejoin.
+std::optional<Image> read_deposed(const fake::Disk& disk, const std::string& folder,
+                                  const Part& part);
+
 struct Received {
   ship::proto::Progress progress;
   Image image;  // Empty unless the copy is exact, and claims to have the part whole.

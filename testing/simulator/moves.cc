@@ -219,13 +219,7 @@ Status carry_out(Mayhem& m, admin::Desk& desk, admin::MovePlan& plan, const Stat
   const absl::Cleanup on_end = [&] {
     for (ExpectedMove* move : expected) move->parts = &m.cluster.hosts().parts();
   };
-  auto stop_engines = [&](const auto&...) {
-    // What ended a connection while the copies were made was not this handover.
-    if (!plan.copies.empty()) {
-      for (ExpectedMove* move : expected) move->ended.clear();
-    }
-    return stopping;
-  };
+  auto stop_engines = [&](const auto&...) { return stopping; };
   Status moved = admin::carry_out(desk, plan,
                                   {[&](const std::string& step) { desk.say(step); }, stop_engines});
   for (ExpectedMove* move : expected) {

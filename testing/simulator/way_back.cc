@@ -4,6 +4,7 @@
 
 #include "rejoin/set_aside.h"
 #include "simulator/commands.h"
+#include "simulator/held_copy.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -156,16 +157,20 @@ Status check_set_aside(Cluster& cluster) {
       const auto strays = host->status({}).stray_copies();
       return strays.contains(part.shard) && strays.at(part.shard).contains("yet to set aside");
     };
-    if (!cluster.config().has_copy_on(part.shard, cluster.config().nodes.at(node)) && says_so()) {
-      continue;
-    }
+    const bool has_left =
+        !cluster.config().has_copy_on(part.shard, cluster.config().nodes.at(node));
+    const auto left_with =
+        has_left && says_so() ? read_deposed(disk, folder_of(part.shard), part) : std::nullopt;
     const std::string folder =
         rejoin::SetAside::folder_of(folder_of(part.shard), epoch.number() - 1);
     auto lay = [&](Image image) { return with_changes(disk, folder, part, std::move(image)); };
-    if (disk.peek(folder + "/.listed") == nullptr) {
-      oracle.check_unlisted_set_aside(epoch, part, lay);
+    const bool may_be_mixed = oracle.rollbacks().has_begun_on(name);
+    if (disk.peek(folder + "/.listed") != nullptr) {
+      oracle.check_salvage(epoch, name, lay(*promoted), may_be_mixed);
+    } else if (left_with) {
+      oracle.check_salvage(epoch, name, lay(*left_with), may_be_mixed);
     } else {
-      oracle.check_salvage(epoch, name, lay(*promoted), oracle.rollbacks().has_begun_on(name));
+      oracle.check_unlisted_set_aside(epoch, part, lay);
     }
   }
   return oracle.verdict();

@@ -97,6 +97,19 @@ TEST_F(Move, PartsASpanningDatabaseAgainThatItHadBroughtOntoOneHost) {
   EXPECT_OK(cluster_->catch_up());
 }
 
+TEST_F(Move, RenamesADatabaseThatOnlyTheUnreloadedFileHasTakenOffTheShard) {
+  start(true);
+  cluster_->traffic().client("east", "s0.data").stay_away();
+  cluster_->run_for(1s);
+  config::Config file = cluster_->config();
+  file.shards.at("s0").volumes.pop_back();
+  cluster_->edit(std::move(file));
+  EXPECT_EQ(move({{"east-0"}}), "");
+  cluster_->run_for(3s);
+  EXPECT_FALSE(open("east-1", "s1.log"));
+  EXPECT_OK(cluster_->oracle().verdict());
+}
+
 TEST_F(Move, TakesTheShardsOfANodeThatWasStopped) {
   start();
   cluster_->hosts().stop("east-0");
