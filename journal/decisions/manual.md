@@ -42,3 +42,21 @@ promoting without etcd, replacing an etcd member and replacing the authority. Th
 - No command makes a new authority for an existing group. `init` with placeholder hosts, the group's own config and `certs renew` do it together.
 - `promote --at` a point from before a finished `rollback` withheld that database, although a drill of the point showed it.
 - Two etcds and two nodes in one emulated guest are too slow on a busy machine to follow a longer procedure.
+
+## Back under 17,000 words, for 0.3.0
+
+The manual had grown from 17,000 words to 22,400, as each fix added its corner case where it fitted. No test held the length.
+
+| Step | What it did |
+|---|---|
+| Leave to a command what its refusal says | The largest gain. Most options such as `--without-volume` and `--trust-source` are named by the message that asks for them. |
+| Say each thing once | The promises, the limits and the known issues had repeated each other. Patching a host joined the page on moving. |
+| Steps of one upgrade go to the changelog | `upgrading.md` now has only what every upgrade needs. |
+| List the alerts by name | Each has a summary and a link to the runbook of its own. |
+
+A first pass cut 6,200 words, which was too much: it had dropped facts that no message gives, such as what an interrupted rollback does with `--at "10min ago"`. About 500 went back.
+
+**Not done:** tables without spaces around their bars would count fewer words and be no shorter. The names of JSON fields and metrics stay, since scripts rely on them.
+
+**Found on the way.** The README and the known issues still listed [N89](../bugs/move-from-a-stopped-node.md), which 0.2.1 fixed. The limits said that no certificate can be revoked and that there is no read-only key.
+22 more sections are now run as printed. All of them worked. `tests/project/test_documents.py` now holds the length, the links to sections, and that each section with commands has a test.
