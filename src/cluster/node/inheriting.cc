@@ -80,10 +80,11 @@ proto::ShardState Inheriting::state_as_owner() const {
 void Inheriting::graft() {
   copy_.disk.end_refill();
   copy_.served_in = copy_.epoch();
+  const store::Position seal = ship::from_wire(held_.exact());
+  auto run_ends = ship::inherit_runs(ship::from_wire(state().owners_run_ends()), changes_, seal);
   auto graft = [env = copy_.env, remove_backlog = copy_.disk.backlog_removal(),
-                folder = copy_.disk.folder(), seal = ship::from_wire(held_.exact()),
-                state = state_as_owner().SerializeAsString(),
-                run_ends = ship::from_wire(state().owners_run_ends()),
+                folder = copy_.disk.folder(), seal, state = state_as_owner().SerializeAsString(),
+                run_ends = std::move(run_ends),
                 backlog = backlog::Options{.folder = copy_.disk.backlog_folder(copy_.epoch()),
                                            .random = copy_.env.loop.random()},
                 changes = std::exchange(changes_, {})]() -> Status {

@@ -125,11 +125,10 @@ void Outbox::take_out_if_half_full() {
 
   const std::uint64_t step = held - capacity / 2 + std::min(capacity / 16, 4 * kMiB);
   Lsn to = store_.boundary_within(limit_, store_.durable(), step);
-  if (held > capacity / 8 * 5) {
-    if (rule_holds("withdraw-undecided-cuts")) gate_.withdraw_before(to);
-  } else {
-    to = std::min(to, settled());
-  }
+  const bool is_urgent = held > capacity / 8 * 5;
+  if (is_urgent && rule_holds("withdraw-undecided-cuts")) gate_.withdraw_before(to);
+  // All that is taken out gets shipped, and a seal may end where the answerable records do.
+  if (!is_urgent || rule_holds("ship-only-what-is-answerable")) to = std::min(to, settled());
   take_out(to);
 }
 

@@ -5,6 +5,7 @@
 namespace tidemark::ship {
 namespace {
 constexpr std::size_t kMaxListed = 65536;
+constexpr std::size_t kMostRuns = 64;  // A copy that stands in an earlier one is compared.
 constexpr std::uint64_t kLeastInOlderSet = 16384;
 // Some 8 million scattered writes. Beyond that the trees tell more than a coarser list would.
 constexpr std::uint64_t kMaxOlderBytes = 32 * kMiB;
@@ -16,12 +17,45 @@ void RecentChanges::restart(const proto::Progress& held) {
   listed_ = 0;
   older_.clear();
   older_bytes_ = 0;
+  runs_.clear();
+  if (known_from_) note_runs(held);
+}
+
+void RecentChanges::note_runs(const proto::Progress& held) {
+  auto note = [this](const store::Position& position) {
+    const auto run = std::ranges::find(runs_, position.incarnation, &Run::incarnation);
+    if (run != runs_.end()) {
+      run->first = std::min(run->first, position.lsn);
+      run->last = std::max(run->last, position.lsn);
+      return;
+    }
+    if (runs_.size() == kMostRuns) runs_.erase(runs_.begin());
+    runs_.push_back({position.incarnation, position.lsn, position.lsn});
+  };
+  note(from_wire(held.exact()));
+  if (held.has_newest()) note(from_wire(held.newest()));
+}
+
+// An incarnation never forks, so whatever it wrote before a position leads to that.
+bool RecentChanges::has_passed(const proto::Progress& held) const {
+  auto is_passed = [this](const wire::Position& position) {
+    const auto run = std::ranges::find(runs_, position.incarnation(), &Run::incarnation);
+    return run != runs_.end() && Lsn{position.lsn()} <= run->last;
+  };
+  return is_exact(held) && is_passed(held.exact()) &&
+         (!held.has_newest() || is_passed(held.newest()));
+}
+
+std::optional<Lsn> RecentChanges::first_seen_of(std::uint64_t incarnation) const {
+  const auto run = std::ranges::find(runs_, incarnation, &Run::incarnation);
+  return run == runs_.end() ? std::nullopt : std::optional(run->first);
 }
 
 void RecentChanges::add(const Pieces& pieces, const proto::Progress& after) {
   // A comparison sends what differs here, which is not all that changed.
   if (!known_from_ || !is_exact(after)) return restart(after);
   if (era_of(reach_of(after)) != era_of(*known_from_)) return restart(after);
+  note_runs(after);
   if (pieces.list.empty()) return;
   Batch& batch = batches_.emplace_back(reach_of(after));
   for (const backlog::Piece& piece : pieces.list) batch.extents.push_back(piece.extent);

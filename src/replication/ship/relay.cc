@@ -30,6 +30,18 @@ bool is_where_acked(proto::Progress ours, const proto::Progress& acked) {
   return google::protobuf::util::MessageDifferencer::Equals(ours, acked);
 }
 
+// What a partner holds while it catches up. Unless its position stays true, it has none. The round
+// then voids a comparison that the source has made with it.
+proto::Progress left_at(proto::Progress theirs, bool stays_true, env::Loop& loop) {
+  if (!stays_true) {
+    theirs.Clear();
+    theirs.set_round(loop.random() | 1U);
+  }
+  theirs.set_format(kVersion);
+  theirs.clear_partial();
+  return theirs;
+}
+
 }  // namespace
 
 Relay::Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Vitals& vitals,
@@ -56,7 +68,7 @@ const proto::Progress* Relay::confirmed() const {
 }
 
 void Relay::forward(const Pieces& pieces, ByteView data, const proto::Batch& head) {
-  if (stage_ == Stage::kWaiting) return begin_if_ahead();
+  if (stage_ == Stage::kWaiting) return begin_if_ahead(true);
   if (stage_ == Stage::kLending) return;  // The catching up that follows sends it.
   if (pending_bytes_ > kMaxPendingBytes ||
       queue_.size() + unconfirmed_.size() > kMaxPendingBatches) {
@@ -92,6 +104,7 @@ void Relay::on_ack(const proto::Ack& ack) {
   partner_ = ack;
   partner_clock_.observe(ack.sent_at(), env_.clock.boot());
   if (stage_ == Stage::kGreeting) return on_first_ack();
+  if (stage_ == Stage::kWaiting) return begin_if_ahead(false);
   for (; confirmed_count_ < ack.batches_taken() && !unconfirmed_.empty(); ++confirmed_count_) {
     pending_bytes_ -= unconfirmed_.front().bytes;
     unconfirmed_.pop_front();
@@ -120,29 +133,40 @@ void Relay::on_first_ack() {
   queue_.clear();
   pending_bytes_ = 0;
   stage_ = Stage::kWaiting;
-  begin_if_ahead();
+  begin_if_ahead(false);
 }
 
-void Relay::begin_if_ahead() {
+// Between two histories an lsn says nothing. The one that goes on, and is committed, wins.
+bool Relay::may_overwrite(const proto::Progress& theirs, bool is_fed) const {
+  const proto::Progress& ours = inbox_.newest();
+  if (is_ahead_of(ours, theirs)) {
+    return changes_.has_passed(theirs) || is_fed || !partner_.has_committed() ||
+           !rule_holds("no-uncalled-copy-ends-another-history");
+  }
+  return is_fed && is_exact(ours) && inbox_.is_in_step() && partner_.has_lacks() &&
+         ours.exact().incarnation() != theirs.exact().incarnation() &&
+         !changes_.has_passed(theirs) && rule_holds("the-committed-history-wins");
+}
+
+void Relay::begin_if_ahead(bool is_fed) {
   const proto::Progress& ours = inbox_.newest();
   const proto::Progress& theirs = partner_.durable();
-  const std::uint64_t epoch = terms_.epoch.number();
-  if (ours.epoch() != epoch) return;
-  const bool is_usable = theirs.epoch() == epoch && is_exact(theirs);
-  std::optional<backlog::ExtentSet> changes;
-  if (is_where_acked(ours, theirs)) {
-    changes.emplace();
-  } else if (is_usable) {
-    if (!is_ahead_of(ours, theirs)) return;
-    changes = changes_.since(Lsn{theirs.exact().lsn()});
-  }
-  behind_ = is_usable ? theirs : proto::Progress{};
-  // Its content is about to change, which voids a comparison that the source has made with it.
-  if (!is_usable) behind_.set_round(env_.loop.random() | 1U);
-  behind_.set_format(kVersion);
-  behind_.clear_partial();
+  if (ours.epoch() != terms_.epoch.number()) return;
+  const bool is_level = is_where_acked(ours, theirs);
+  const bool is_usable = theirs.epoch() == ours.epoch() && is_exact(theirs);
+  if (is_usable && !is_level && !may_overwrite(theirs, is_fed)) return;
   stage_ = Stage::kCatchingUp;
-  begin_catch_up(Original(inbox_.store()), std::move(changes));
+  if (!is_level) return catch_up_from(theirs, Original(inbox_.store()));
+  behind_ = left_at(theirs, is_usable, env_.loop);
+  begin_catch_up(Original(inbox_.store()), backlog::ExtentSet{});
+}
+
+void Relay::catch_up_from(const proto::Progress& theirs, const Original& original) {
+  const bool is_shared =
+      theirs.epoch() == terms_.epoch.number() && is_exact(theirs) &&
+      (changes_.has_passed(theirs) || !rule_holds("compare-a-partner-of-another-history"));
+  behind_ = left_at(theirs, is_shared, env_.loop);
+  begin_catch_up(original, is_shared ? changes_.since(Lsn{theirs.exact().lsn()}) : std::nullopt);
 }
 
 void Relay::lend_if_wanted() {
@@ -160,24 +184,26 @@ void Relay::lend_if_wanted() {
   if (!rule_holds("lend-the-committed-cut")) return;
   stage_ = Stage::kLending;
   lent_ = image;
-  behind_.Clear();
-  behind_.set_format(kVersion);
-  behind_.set_epoch(terms_.epoch.number());
-  *behind_.mutable_exact() = image->source_position();
-  behind_.set_next_cut(image->cut().name().number() + 1);
   on_confirmed_();
-  begin_catch_up(Original(inbox_.store(), Lsn{image->lsn()}),
-                 changes_.since(Lsn{image->source_position().lsn()}));
+  catch_up_from(at_lent_cut(), Original(inbox_.store(), Lsn{image->lsn()}));
+}
+
+proto::Progress Relay::at_lent_cut() const {
+  proto::Progress progress;
+  progress.set_format(kVersion);
+  progress.set_epoch(terms_.epoch.number());
+  *progress.mutable_exact() = lent_->source_position();
+  progress.set_next_cut(lent_->cut().name().number() + 1);
+  return progress;
 }
 
 void Relay::end_lending() {
-  behind_.clear_newest();
-  proto::Progress at_cut = behind_;
+  proto::Progress at_cut = at_lent_cut();
   *at_cut.mutable_cut() = lent_->cut();
   at_cut.set_is_committed(partner_.has_outsiders_image());
   send({.after = at_cut, .attaches = true});
   stage_ = Stage::kCatchingUp;
-  begin_catch_up(Original(inbox_.store()), changes_.since(Lsn{behind_.exact().lsn()}));
+  catch_up_from(at_lent_cut(), Original(inbox_.store()));
 }
 
 void Relay::begin_catch_up(const Original& original, std::optional<backlog::ExtentSet> changes) {

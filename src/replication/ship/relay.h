@@ -9,6 +9,9 @@
 // A partner that has caught up holds the next cut. If none comes, as while the link is down, it is
 // lent the committed one: its content is taken back to that cut, and it then catches up again.
 // Of a shard that commits leave out, it is lent this copy's image if its own is older.
+//
+// The copies' histories may have forked, as when a disk or etcd went back. So a partner is
+// compared unless this copy has itself passed its position.
 #pragma once
 
 #include <deque>
@@ -69,7 +72,10 @@ class Relay {
   void on_message(proto::ToSource message);
   void on_ack(const proto::Ack& ack);
   void on_first_ack();
-  void begin_if_ahead();
+  bool may_overwrite(const proto::Progress& theirs, bool is_fed) const;
+  void begin_if_ahead(bool is_fed);  // Whether a batch has just come.
+  proto::Progress at_lent_cut() const;
+  void catch_up_from(const proto::Progress& theirs, const Original& original);
   void begin_catch_up(const Original& original, std::optional<backlog::ExtentSet> changes);
   void lend_if_wanted();
   void end_lending();

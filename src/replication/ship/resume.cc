@@ -5,6 +5,7 @@
 
 #include "base/rules.h"
 #include "ship/original.h"
+#include "store/run_ends.h"
 #include "wire/pack.h"
 
 namespace tidemark::ship {
@@ -137,6 +138,19 @@ Status begin_chain(env::Disk& disk, const backlog::Options& options, Lsn base,
   // A full disk must not stop a promotion. Without the memo, a failback compares by checksums.
   const Status begun = (*chain)->reset(base, memo.SerializeAsString());
   return begun || begun.error().code == ENOSPC ? Status{} : begun;
+}
+
+// The owner's are of no use if the copy had yet to follow its last run, or to save them.
+std::vector<store::Position> inherit_runs(std::vector<store::Position> owners,
+                                          std::optional<RecentChanges>& changes,
+                                          const store::Position& seal) {
+  if (!store::lead_up_to(owners, seal)) {
+    const Lsn first =
+        (changes ? changes->first_seen_of(seal.incarnation) : std::nullopt).value_or(seal.lsn);
+    owners = {seal, {0, Lsn{std::max<std::uint64_t>(std::to_underlying(first), 1) - 1}}};
+  }
+  if (changes) changes->begin_at(owners.back().lsn);
+  return owners;
 }
 
 // Until the last step is durable, the chain ends before the seal. Whoever opens it then takes all

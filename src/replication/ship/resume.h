@@ -25,6 +25,12 @@ inline constexpr std::uint64_t kNoParentLsn = UINT64_MAX;
 Status begin_chain(env::Disk& disk, const backlog::Options& options, Lsn base,
                    std::uint64_t parent_epoch, const wire::Position& parent);
 
+// The runs by which an heir knows a copy of another history, as in store/run_ends.h. `changes` then
+// begins no earlier than they do, so that no copy goes on from a position that is unchecked.
+std::vector<store::Position> inherit_runs(std::vector<store::Position> owners,
+                                          std::optional<RecentChanges>& changes,
+                                          const store::Position& seal);
+
 // Starts the chain of an heir, with what it knows to have changed before the `seal`. Blocks.
 Status inherit_chain(env::Disk& disk, const backlog::Options& options, const RecentChanges& changes,
                      Lsn seal);

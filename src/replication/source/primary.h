@@ -135,7 +135,6 @@ class Primary {
   std::string heir_;  // Its local copy. Empty if it has none.
   std::string third_voter_;
   mirror::proto::HeirTerms layout_sums_;
-  bool has_bequeathed_ = false;  // In this run, with a bar that may end unknown to it.
   std::function<std::string()> bar_;
   takeover::SwitchedGate gate_;
   std::unique_ptr<ship::Outbox> outbox_;

@@ -1,7 +1,5 @@
 #include "store/graft.h"
 
-#include <algorithm>
-
 #include "base/rules.h"
 #include "store/lineage.h"
 #include "store/run_ends.h"
@@ -11,12 +9,7 @@ namespace tidemark::store {
 namespace {
 
 void inherit_runs(pb::Superblock& superblock, const Position& end, std::vector<Position> ends) {
-  if (!ends.empty()) ends.front().lsn = std::max(ends.front().lsn, end.lsn);
-  // They are of another history if the copy had yet to follow that store, or to save them.
-  const bool are_usable = std::ranges::is_sorted(ends, std::greater{}, &Position::lsn) &&
-                          ends.size() > 1 && ends.back().lsn < end.lsn && !rules_out(ends, end) &&
-                          rule_holds("an-heir-knows-its-owners-runs");
-  if (!are_usable) ends = {end, end};
+  if (!lead_up_to(ends, end) || !rule_holds("an-heir-knows-its-owners-runs")) ends = {end, end};
   superblock.set_unchecked_until(std::to_underlying(ends.back().lsn));
   pb::Lineage& lineage = *superblock.mutable_lineage();
   lineage.Clear();

@@ -35,4 +35,11 @@ bool rules_out(std::span<const Position> ends, const Position& position) {
   return run == ends.rend() || run->incarnation != position.incarnation;
 }
 
+bool lead_up_to(std::vector<Position> ends, const Position& end) {
+  if (ends.size() < 2) return false;
+  ends.front().lsn = std::max(ends.front().lsn, end.lsn);
+  return std::ranges::is_sorted(ends, std::greater{}, &Position::lsn) &&
+         ends.back().lsn < end.lsn && !rules_out(ends, end);
+}
+
 }  // namespace tidemark::store

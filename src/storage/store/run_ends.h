@@ -15,5 +15,7 @@ Lsn unchecked_until(const pb::Superblock& superblock);
 std::vector<Position> run_ends_of(const pb::Superblock& superblock, Lsn head);
 // Whether that history cannot have `position`. False if `ends` is empty.
 bool rules_out(std::span<const Position> ends, const Position& position);
+// Whether they say anything of the history that leads to `end`. Their newest run may have gone on.
+bool lead_up_to(std::vector<Position> ends, const Position& end);
 
 }  // namespace tidemark::store
