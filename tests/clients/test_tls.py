@@ -10,9 +10,11 @@ from pathlib import Path
 import nbd
 import pytest
 
+from config.test_certificates import ask
 from config.test_roles import issue, with_key
 from deployment import Deployment
 from harness import BIN, run, wait_until
+from steps import small_lab, start_with_port
 
 BACKUP = Path(__file__).parents[2] / "packaging" / "tidemark-backup"
 SIZE = 8 << 20
@@ -66,6 +68,26 @@ def test_a_backup_key_makes_a_full_and_an_incremental_backup_that_restore(group)
     with_key(operator, f"restore-backup {second} --site east --yes", check=True)
     restored = connect(uris(operator, "exports --tls --site east")["db000.data"])
     assert restored.pread(SIZE, 0) == content
+
+
+def test_a_node_that_has_just_started_keeps_a_key_waiting_and_refuses_none(lab):
+    """It first asks the other site for revocations, and no answer comes."""
+    small_lab(lab, hosts=1, standby_nodes=1, no_start=True)
+    host = start_with_port(lab, "nbds_address", 7404)["west-0"]
+    key = issue(lab.dir, "alice", "operator")
+    lab.link("down")
+
+    def restart() -> None:
+        starts = lab.log("west-0").count("NBD over TLS listens")
+        lab.kill("west-0")
+        lab.start("west-0")
+        wait_until(lambda: lab.log("west-0").count("NBD over TLS listens") > starts, "its ports")
+
+    restart()
+    ask(lab, key / "tls" / "alice", b"\x08\x01", b"access")
+    restart()
+    with pytest.raises(nbd.Error, match="no export named"):
+        connect(by(key, f"nbds://{host}:7404/unknown"))
 
 
 def test_each_key_opens_only_what_its_role_allows(group):

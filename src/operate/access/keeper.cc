@@ -5,8 +5,8 @@
 namespace tidemark::access {
 namespace {
 
-constexpr Nanos kSpreadDelay = 100ms;  // A command calls many nodes, and each of them many times.
-constexpr Nanos kLongestDoubt = 3s;
+constexpr Nanos kSpreadDelay = 100ms;    // A command calls many nodes, and each of them many times.
+constexpr Nanos kLongestDoubt = 2500ms;  // `status` waits 3 s for a node that has taken its call.
 
 bool has_content(const proto::Gossip& gossip) {
   return gossip.has_summary() || !gossip.decrees().empty() || !gossip.entries().empty();

@@ -69,7 +69,8 @@ class Port final : public TlsPort {
       Listener& listener = listeners_.emplace_back(std::move(acceptor));
       listener.watch = means_.loop.watch(listener.acceptor.native_handle());
       listener.retry = means_.loop.timer([this, &listener] { accept(listener); });
-      accept(listener);
+      // Until then, clients wait in the kernel's queue.
+      means_.gate.when_sure(lifetime_.guard([this, &listener] { accept(listener); }));
     }
     means_.log.info("NBD over TLS listens on {}", config::format_address(address));
     return {};

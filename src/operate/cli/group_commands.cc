@@ -107,7 +107,10 @@ Status print_config(const Invocation& invocation) {
   const auto opened = open_to_read(invocation);
   TRY(opened);
   const std::string& text = (*opened)->group_text();
-  if (text.empty()) return fail("no node of site {} that answers holds a config", invocation.site);
+  if (text.empty()) {
+    return fail("no node of site {0} that answers holds a config: see `tidemark status --site {0}`",
+                invocation.site);
+  }
   report()["text"] = text;
   if (!speaks_json()) fmt::print("{}", text);
   return {};

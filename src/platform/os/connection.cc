@@ -94,6 +94,15 @@ void Connection::on_handshake_step(const Result<bool>& is_done) {
     auto again = [this] { shake_hands(); };
     return *is_flushed ? socket_->when_readable(again) : socket_->when_writable(again);
   }
+  const auto key = tls_->peer();
+  if (!key || transport_.gate == nullptr || !transport_.gate->is_too_early_for(*key)) {
+    return meet_peer();
+  }
+  transport_.gate->when_sure(lifetime_.guard(
+      [this] { transport_.reactor.post(lifetime_.guard([this] { meet_peer(); })); }));
+}
+
+void Connection::meet_peer() {
   if (const Status passed = check_peer(); !passed) {
     if (!dialled_) refuse(passed.error().message);
     return end(passed.error());

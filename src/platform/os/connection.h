@@ -115,6 +115,7 @@ class Connection {
   void start_tls(TlsStream::Side side);
   void shake_hands();
   void on_handshake_step(const Result<bool>& is_done);
+  void meet_peer();
   Status check_peer();
 
   void wait_to_read();

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cerrno>
+#include <utility>
 
 #include "pki/named_key.h"
 
@@ -36,6 +37,20 @@ void Gate::revoke(const std::string& name, std::int64_t unix_ms) {
   }
 }
 
+void Gate::set_unsure(bool is_unsure) {
+  is_unsure_ = is_unsure;
+  for (Callback<>& then : std::exchange(waiting_, {})) when_sure(std::move(then));
+}
+
+bool Gate::is_too_early_for(const pki::Subject& key) const {
+  return is_unsure_ && pki::is_named(key) && check(key);
+}
+
+void Gate::when_sure(Callback<> then) {
+  if (!is_unsure_) return then();
+  waiting_.push_back(std::move(then));
+}
+
 Status Gate::check(const pki::Subject& key) const {
   const auto revoked = revoked_.find(key.name);
   if (revoked == revoked_.end() || key.born_unix_ms > revoked->second) return {};
@@ -44,7 +59,7 @@ Status Gate::check(const pki::Subject& key) const {
 
 Result<std::shared_ptr<Gate::Pass>> Gate::let_in(const pki::Subject& key, int socket) {
   TRY(check(key));
-  if (is_unsure_ && pki::is_named(key)) {
+  if (is_too_early_for(key)) {
     return fail("it is starting, and has yet to hear which keys are revoked");
   }
   if (passes_.size() >= tidy_at_) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/callback.h"
 #include "config/config.h"
@@ -37,7 +38,10 @@ class Gate {
   // Covers each key of that name that was made by then.
   void revoke(const std::string& name, std::int64_t unix_ms);
   // Keeps named keys out, while this process may have missed a revocation.
-  void set_unsure(bool is_unsure) { is_unsure_ = is_unsure; }
+  void set_unsure(bool is_unsure);
+  // Whether let_in() would refuse it only for that doubt. Its caller is then kept waiting.
+  bool is_too_early_for(const pki::Subject& key) const;
+  void when_sure(Callback<> then);  // At once, if it is.
 
   Status check(const pki::Subject& key) const;
   // Code EACCES if it is revoked. Drop the pass before the socket is closed.
@@ -55,6 +59,7 @@ class Gate {
  private:
   std::map<std::string, std::int64_t> revoked_;
   bool is_unsure_ = false;
+  std::vector<Callback<>> waiting_;  // The doubt lasts seconds, and each has cost a handshake.
   std::list<std::weak_ptr<Pass>> passes_;
   std::size_t tidy_at_ = 0;
   Callback<const Visit&> on_visit_;
