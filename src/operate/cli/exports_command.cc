@@ -38,6 +38,10 @@ std::string uri_of(const config::Node& node, const std::string& volume) {
 
 namespace {
 
+constexpr Nanos kHaste = 200ms;
+constexpr Nanos kPause = 50ms;
+constexpr Nanos kTimeForAnHeir = 2600ms;
+
 struct Options {
   std::string node;
   bool is_exclusive = false;
@@ -56,17 +60,19 @@ const std::string& node_for(const config::Config& config, const status::SiteStat
 // looking for them. The later looks outlast an election, or the start of an heir.
 status::Answers ask(Session& session, const std::string& site) {
   const config::Config& config = session.config();
-  for (const Nanos patience : {200ms, 400ms, 1000ms, 1000ms}) {
-    if (config.source_copies == 1) break;
-    status::Survey hasty(session.env(), config, site, 0ns);
-    auto answers =
-        session.await<status::Answers>([&](auto done) { hasty.ask_afresh(done, patience); });
+  if (config.source_copies == 1) return session.desk().ask(site);
+  status::Survey hasty(session.env(), config, site, 0ns);
+  const Nanos began = session.desk().now();
+  auto answers = session.await<status::Answers>([&](auto done) { hasty.ask_afresh(done, kHaste); });
+  if (session.desk().now() - began < kHaste) return answers;  // None hangs.
+  while (session.desk().now() - began < kTimeForAnHeir && !answers.silent.empty()) {
     const status::SiteStatus status = summarize(config, site, answers);
     if (status.role == wire::Role::kSource && status.absent_shards.empty()) return answers;
-    const bool is_source = status.role == wire::Role::kSource || answers.nodes.empty();
-    if (!is_source || answers.silent.empty()) break;
+    if (status.role != wire::Role::kSource && !answers.nodes.empty()) break;
+    session.sleep(kPause);
+    answers = session.await<status::Answers>([&](auto done) { hasty.ask({}, 1s, done); });
   }
-  return session.desk().ask(site);
+  return answers.silent.empty() ? answers : session.desk().ask(site);
 }
 
 // Who can say under which name, and on which node, each shard is exported.
@@ -75,16 +81,8 @@ class Witnesses {
   Witnesses(Session& session, const std::string& site) : config_(session.config()) {
     answers_ = ask(session, site);
     own_ = summarize(config_, site, answers_);
-    if (own_.state == status::State::kUnreachable) return;
-    if (!std::ranges::all_of(std::views::keys(config_.shards),
-                             std::bind_front(&Witnesses::find, this))) {
-      standby_ = session.look_at(config_.other_site(site));
-      using Names = std::set<std::string>;
-      ended_ = session
-                   .await<Result<Names>>(
-                       [&](auto done) { restore::read_ended_names(session.etcd_of(site), done); })
-                   .value_or(Names());
-    }
+    if (own_.state != status::State::kUnreachable && !can_tell_all())
+      ask_the_standby(session, site);
   }
 
   const status::SiteStatus& site() const { return own_; }
@@ -128,6 +126,40 @@ class Witnesses {
 
  private:
   using Shard = admin::proto::ShardStatus;
+
+  Witnesses(const config::Config& config, const std::string& site, status::Answers answers)
+      : config_(config), answers_(std::move(answers)), own_(summarize(config, site, answers_)) {}
+
+  bool can_tell_all() const {
+    return std::ranges::all_of(std::views::keys(config_.shards),
+                               std::bind_front(&Witnesses::find, this));
+  }
+
+  // Over a bad link that takes seconds, in which an heir may begin to serve and make it needless.
+  void ask_the_standby(Session& session, const std::string& site) {
+    const std::string other_site = config_.other_site(site);
+    std::optional<status::Answers> far;
+    status::Survey standby(session.env(), config_, other_site);
+    standby.ask_afresh([&](status::Answers answers) { far = std::move(answers); });
+    status::Survey hasty(session.env(), config_, site, 0ns);
+    hasty.learn(answers_.highest);
+    for (session.sleep(kPause); !far; session.sleep(kPause)) {
+      if (config_.source_copies == 1) continue;
+      Witnesses later(config_, site, session.await<status::Answers>([&](auto done) {
+        hasty.ask({}, kHaste, done);
+      }));
+      if (!later.can_tell_all()) continue;
+      answers_ = std::move(later.answers_);
+      own_ = std::move(later.own_);
+      return;
+    }
+    standby_ = summarize(config_, other_site, *far);
+    using Names = std::set<std::string>;
+    ended_ = session
+                 .await<Result<Names>>(
+                     [&](auto done) { restore::read_ended_names(session.etcd_of(site), done); })
+                 .value_or(Names());
+  }
 
   bool has_missed_a_restore(const std::string& shard) const {
     const auto& lives = standby_.coverage.lives;
