@@ -84,7 +84,9 @@ Result<workload::LoadReport> Examiner::under_load(Site site,
   std::atomic<bool> over;
   workload::LoadOptions options = load_;
   if (loaded_.empty()) {
-    for (const workload::Export& found : *exports) loaded_.insert(found.volume);
+    for (const workload::Export& found : *exports) {
+      if (!unloaded_.contains(found.volume)) loaded_.insert(found.volume);
+    }
   }
   std::ranges::copy_if(*exports, std::back_inserter(options.exports),
                        [&](const auto& found) { return loaded_.contains(found.volume); });

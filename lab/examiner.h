@@ -31,6 +31,7 @@ class Examiner {
 
   // For loads whose writes will be given up on purpose, whatever lag was reported.
   void stop_watching_lag() { load_.watch_lag.clear(); }
+  void never_load(const std::string& volume) { unloaded_.insert(volume); }
   // The load runs from before `meanwhile` until after it, on the volumes that the first load found.
   Result<workload::LoadReport> under_load(Site site, const std::vector<workload::Phase>& phases,
                                           const std::function<Status()>& meanwhile);
@@ -68,6 +69,7 @@ class Examiner {
   workload::LoadOptions load_;
   Nanos patience_;
   std::set<std::string> loaded_;
+  std::set<std::string> unloaded_;
   std::uint64_t acknowledged_ = 0;
 };
 

@@ -20,6 +20,7 @@ void add_commands(CLI::App& app) {
   add_promotion(bench);
   add_operations(bench);
   add_handover(bench);
+  add_move(bench);
   add_bulk(bench);
   add_control(bench);
   add_transfer(bench);

@@ -20,6 +20,7 @@ void add_idle(CLI::App& bench);
 void add_promotion(CLI::App& bench);
 void add_operations(CLI::App& bench);
 void add_handover(CLI::App& bench);
+void add_move(CLI::App& bench);
 void add_bulk(CLI::App& bench);
 void add_control(CLI::App& bench);
 void add_transfer(CLI::App& bench);
