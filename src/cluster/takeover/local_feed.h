@@ -14,6 +14,7 @@
 #include <deque>
 
 #include "ship/catch_up.h"
+#include "ship/fill_pace.h"
 #include "ship/sender.h"
 #include "takeover/head_start.h"
 #include "takeover/held_tail.h"
@@ -39,7 +40,8 @@ class LocalFeed {
   ~LocalFeed() { spare_from(std::nullopt); }
 
   const Aim& aim() const { return aim_; }
-  void set_extra(bool is_extra) { is_extra_ = is_extra; }  // The outbox then spares nothing for it.
+  // The outbox then spares nothing for it, and its filling is paced.
+  void set_extra(bool is_extra) { is_extra_ = is_extra; }
   // A cut of which a command has a view is named to any copy, so that it can have the same there.
   void on_complete(const cut::CompleteCut& cut, bool is_viewed);
   void pump();  // Call when the journal has grown or a cut was decided.
@@ -97,6 +99,7 @@ class LocalFeed {
   std::optional<ship::proto::Ack> last_ack_;
   std::optional<ship::proto::Progress> sent_;  // On this channel, once the copy has answered.
   std::unique_ptr<ship::CatchUp> catch_up_;
+  std::optional<ship::FillPace> pace_;   // Of `catch_up_`.
   std::optional<HeadStart> head_start_;  // On a channel that has no comparison.
   std::deque<Lsn> reads_;  // The head when each of its open reads began. Later records follow it.
   Lsn needs_from_{};

@@ -109,6 +109,7 @@ void Relay::on_ack(const proto::Ack& ack) {
     pending_bytes_ -= unconfirmed_.front().bytes;
     unconfirmed_.pop_front();
   }
+  if (pace_) pace_->on_confirmed(confirmed_count_);
   if (stage_ == Stage::kAttaching && confirmed_count_ >= attach_count_ &&
       patience_left() > kPatience / 2 && (!ack.is_sick() || vitals_.is_sick())) {
     stage_ = Stage::kAttached;
@@ -240,13 +241,14 @@ void Relay::pump() {
     attach_count_ = confirmed_count_ + unconfirmed_.size();
   }
   while (catch_up_->has_content() && pending_bytes_ < kCatchUpWindowBytes &&
-         unconfirmed_.size() < kCatchUpWindowBatches) {
+         unconfirmed_.size() < kCatchUpWindowBatches && (!pace_ || pace_->begin())) {
     // Its place is kept, so that batches which come during the read are sent after it.
     queue_.push_back({.is_ready = false});
     pending_bytes_ += kMaxBatchBytes;
     catch_up_->read([this](Result<Content> content) {
       if (!content) return line_.hang_up(content.error());
       pending_bytes_ -= kMaxBatchBytes - content->data.size();
+      if (pace_) pace_->on_read(confirmed_count_ + unconfirmed_.size() + 1);
       queue_.front() = {.content = std::move(*content)};
       pump();
     });
@@ -315,6 +317,7 @@ void Relay::end_session(const Error& error) {
   const bool was_attached = stage_ == Stage::kAttached;
   was_turned_away_ |= std::exchange(stage_, Stage::kGreeting) != Stage::kGreeting && !was_attached;
   catch_up_.reset();
+  if (pace_) pace_the_filling();
   before_queue_ = inbox_.newest();
   queue_.clear();
   unconfirmed_.clear();

@@ -18,6 +18,7 @@
 #include <memory>
 
 #include "ship/catch_up.h"
+#include "ship/fill_pace.h"
 #include "ship/inbox.h"
 #include "ship/outage_log.h"
 #include "ship/peer_clock.h"
@@ -34,6 +35,10 @@ class Relay {
   Relay(env::Env env, Inbox& inbox, RecentChanges& changes, const Vitals& vitals,
         const Terms& terms, std::vector<std::string> partners, Callback<> on_confirmed);
 
+  // For a partner that only joins: its catching up yields to the live stream.
+  void pace_the_filling() {
+    pace_.emplace(env_, [this] { pump(); });
+  }
   // Call right after the batch was appended to the inbox.
   void forward(const Pieces& pieces, ByteView data, const proto::Batch& head);
   // Gives an idle partner an empty batch to sync, so that it seems prompt only if its disk is.
@@ -99,6 +104,7 @@ class Relay {
   proto::Progress behind_;  // What it is left holding if catching up is interrupted.
   PeerClock partner_clock_;
   std::unique_ptr<CatchUp> catch_up_;
+  std::optional<FillPace> pace_;
   std::deque<Outgoing> queue_;
   std::deque<Unconfirmed> unconfirmed_;
   std::uint64_t pending_bytes_ = 0;  // Queued or unconfirmed.

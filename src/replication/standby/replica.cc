@@ -216,6 +216,7 @@ void Replica::start_joiners_relay() {
   joiners_changes_.emplace(is_this_epoch ? inbox_->newest() : ship::proto::Progress{});
   joiners_relay_ = std::make_unique<ship::Relay>(env_, *inbox_, *joiners_changes_, *vitals_, terms_,
                                                  std::vector{joiner_}, [] {});
+  joiners_relay_->pace_the_filling();
 }
 
 void Replica::start_grace() {
