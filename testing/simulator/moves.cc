@@ -220,8 +220,13 @@ Status carry_out(Mayhem& m, admin::Desk& desk, admin::MovePlan& plan, const Stat
     for (ExpectedMove* move : expected) move->parts = &m.cluster.hosts().parts();
   };
   auto stop_engines = [&](const auto&...) { return stopping; };
-  Status moved = admin::carry_out(desk, plan,
-                                  {[&](const std::string& step) { desk.say(step); }, stop_engines});
+  auto on_step = [&](const std::string& step) {
+    desk.say(step);
+    // An order that one node refused may have halted another's shards, and so may the next.
+    if (!step.starts_with("Ordering again")) return;
+    for (ExpectedMove* move : expected) move->ended.clear();
+  };
+  Status moved = admin::carry_out(desk, plan, {on_step, stop_engines});
   for (ExpectedMove* move : expected) {
     move->was_refused = !moved && moved.error().message.starts_with("nothing was moved");
   }

@@ -32,7 +32,10 @@ class Errand {
       TRY(await_outcome(ordered.has_value()));
       const auto left = std::ranges::find(plan_.moves, false, &Move::is_done);
       if (left == plan_.moves.end()) return {};
-      if (!ordered && orders < kMostOrders) continue;
+      if (!ordered && orders < kMostOrders) {
+        events_.on_step("Ordering again: " + ordered.error().message);
+        continue;
+      }
       TRY(ordered);
       return fail("shard {} was not handed over in time, so {} serves it{}", left->shard,
                   place_of(*left).node, causes_of(status_));
