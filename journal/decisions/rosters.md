@@ -42,9 +42,8 @@ Filling, and regaining snapshots and points, are what a wiped copy already did: 
 
 ## What is left
 
-- **Healing by itself.** `drain` restores a dead host's copies, but needs the operator's signature. `failover.rebuild_after` needs the leader to sign an order that replaces a member which is away, and the nodes to take that while the
-  signed config allows it. `drain_plan.cc` has the choice of nodes, and `next_step` needs no change. It must not act after a planned stop, or while a quarter of the site is away.
-- **Filling has no pace of its own,** and the planner does not know how much room a node has. A joiner that runs short is undone.
+[Healing](healing.md) came later, with marks for drained nodes and a check for room.
+
+- **Filling has no pace of its own.** A joiner that runs short is undone.
 - **A stand-in starts again** when a move changes the standby's copies, which can delay a handover. The simulator times a handover only before its first move of a copy, so it does not show this.
-- **A drained node is not marked,** so a new shard's second copy may still fall to it.
 - If an owner dies between the swaps of two shards that share a database, each can go to another heir. `move` brings them together again.

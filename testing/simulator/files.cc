@@ -16,6 +16,9 @@ std::map<std::string, std::string> settings_of(const config::Config& config) {
       {"replication.cut_period", std::to_string(config.cut_period.count())},
       {"replication.source_copies", std::to_string(config.source_copies)},
       {"replication.bandwidth_cap", std::to_string(config.bandwidth_cap.value_or(0))}};
+  if (const auto& delay = config.failover.rebuild_after) {
+    settings["failover.rebuild_after"] = std::to_string(delay->count());
+  }
   for (const auto& [name, node] : config.nodes) settings["nodes." + name + ".site"] = node.site;
   return settings;
 }

@@ -19,7 +19,8 @@ void Seating::hear(const group::ConfigKeeper& keeper, bool is_on_the_file, confi
   }
   for (const group::Roster& roster : keeper.rosters().all().all()) {
     has_changed |= group::raise(rosters_, roster);
-    if (roster.stage() == group::Roster::DONE) done_.insert(roster.warrant());
+    if (roster.stage() == group::Roster::DONE && !roster.is_unasked())
+      done_.insert(roster.warrant());
   }
   if (has_changed) seat(file);
 }

@@ -39,6 +39,7 @@ config::Config config_of(const Shape& shape) {
   config.mirrors = shape.mirrors;
   config.failover.start_unconfirmed = shape.start_unconfirmed;
   config.failover.move_after = shape.move_after;
+  config.failover.rebuild_after = shape.rebuild_after;
   config.history.window = shape.history_window;
   config.history.interval = 500ms;
   config.journal_size = shape.journal_bytes;

@@ -27,6 +27,7 @@ struct Shape {
   bool is_prefilled = false;
   bool is_split = false;   // Each database has its log on one shard and its data on the one before.
   bool has_racks = false;  // Node N of a site is in rack N / 2.
+  std::optional<Nanos> rebuild_after;
 };
 
 Shape draw_shape(fake::Random& random);

@@ -65,6 +65,26 @@ def read_snapshot(group: Deployment, name: str) -> bytes:
     return bytes(connect(dict(line.split() for line in lines)[VOLUME]).pread(LENGTH, 0))
 
 
+def test_no_copy_moves_and_none_is_rebuilt_unasked(old: Deployment) -> None:
+    def copies() -> dict[str, int]:
+        return {str(path): path.stat().st_ino
+                for path in old.scratch.glob("data/*/shards/*/volumes/*")}
+
+    old.init()
+    old.start()
+    write(old)
+    wait_until(lambda: len(copies()) == 4 * 6, "four copies of each volume")
+    old.wait_until_replicated()
+    before = copies()
+    crash_and_upgrade(old)
+    old.tidemark("reload", site="east", yes=True)
+    old.wait_until_replicated()
+    kill(old, "west-0")
+    wait_until(lambda: [one["waits_for"] for one in old.status("west")["to_rebuild"]]
+               == ['failover.rebuild_after is "never"'], "the status to say why not")
+    assert copies() == before and not list(old.scratch.glob("data/*/rosters"))
+
+
 def test_snapshots_points_and_unshipped_writes_open_whole(old: Deployment) -> None:
     old.init()
     old.add_setting("history", 'window = "10min"\ninterval = "1s"')

@@ -45,8 +45,9 @@ def test_nodes_move_to_another_build_one_at_a_time_under_load(group):
     old = Path(os.environ.get("TIDEMARK_OLD", group.scratch / "old-tidemark"))
     if "TIDEMARK_OLD" not in os.environ:
         run("strip", "-o", old, BIN / "tidemark")
-    group.program = old
-    group.init(source_copies=1 if "TIDEMARK_OLD" in os.environ else 2)
+    group.program = group.command_program = old  # Today's `init` writes keys that it may not know.
+    group.init(**({} if "TIDEMARK_OLD" in os.environ else {"source_copies": 2}))
+    group.command_program = BIN / "tidemark"
     group.start()
     group.program = BIN / "tidemark"
     line = group.workload("load", "east", rate=500, duration="10min", watch_lag="west")

@@ -132,7 +132,7 @@ void ConfigKeeper::begin(Edition edition) {
 void ConfigKeeper::run_on(Edition edition, config::Document document) {
   const bool is_first = edition_.text().empty();
   edition_ = std::move(edition);
-  rosters_->set_edition(edition_.rosters());
+  rosters_->set_edition(edition_, document.config);
   reseat(document.config, edition_.rosters(), rosters_->all());  // They may have risen meanwhile.
   config_ = document.config;
   fingerprint_ = config::fingerprint(document);
@@ -303,6 +303,12 @@ void ConfigKeeper::on_request(wire::CallerId caller, const proto::Request& reque
     if (callers_->peer(caller).guest == env::Peer::Guest::kNo) {
       rosters_->learn(unpack_rosters(request.rosters()));
     }
+  } else if ((request.wants_stock() || !request.drafts().empty()) &&
+             callers_->peer(caller).guest == env::Peer::Guest::kNo) {
+    return follower_.consult(request, callers_->peer(caller).is_operator,
+                             lifetime_.guard([=, this](proto::Reply given) {
+                               answer(caller, request, {}, std::move(given));
+                             }));
   } else if (request.has_rehearse()) {
     return rehearse(caller, request);
   } else if (request.has_take()) {

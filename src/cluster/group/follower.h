@@ -64,6 +64,11 @@ class Follower {
   // An operator has handed it the config that it runs on.
   virtual void take_again() = 0;
   virtual void follow_rosters() {}  // The keeper has stored later ones.
+  // Answers a request for its stock, or one that has drafts.
+  virtual void consult(const proto::Request& /*request*/, bool /*is_operator*/,
+                       Callback<proto::Reply> done) {
+    done({});
+  }
   virtual void stop_serving() = 0;  // Until it is restarted.
 };
 

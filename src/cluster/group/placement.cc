@@ -9,14 +9,19 @@ namespace {
 
 constexpr std::size_t kPeers = 2;
 
-// The local copy comes first, since it applies what it holds as a mirror.
+// The local copy comes first, since it applies what it holds as a mirror. A third voter that a
+// roster names comes next, since the order of nodes may give one that is gone.
 std::vector<std::string> neighbours_for(const config::Config& config, const config::Shard& shard,
                                         const std::string& owner, std::size_t most) {
   std::vector<std::string> nodes = config.neighbours_of(owner, most);
   if (config.source_copies == 1 || nodes.empty()) return nodes;
   const std::string copy = config.partner_of(shard, config.nodes.at(owner));
-  if (std::erase(nodes, copy) == 0) nodes.pop_back();
-  nodes.insert(nodes.begin(), copy);
+  const std::string& third = config::seats_of(shard, config.nodes.at(owner).site).third;
+  for (const std::string& first : {third, copy}) {
+    if (first.empty() || first == owner) continue;
+    if (std::erase(nodes, first) == 0) nodes.pop_back();
+    nodes.insert(nodes.begin(), first);
+  }
   return nodes;
 }
 
@@ -78,7 +83,8 @@ std::string Placement::third_voter() const {
   const std::string& site = epoch_.source_site();
   const config::Seats& seats = config::seats_of(shard_, site);
   const auto copies = seats.former.empty() ? config_.copies_of(shard_, site) : seats.former;
-  std::string third = third_beside(config_, copies);
+  const bool is_named = !seats.third.empty() && std::ranges::count(copies, seats.third) == 0;
+  std::string third = is_named ? seats.third : third_beside(config_, copies);
   if (third.empty()) return shard_.home.at(config_.other_site(site));
   if (seats.extra.empty() || (third != owner() && third != local_copies().front())) return third;
   return copies.front() == seats.stayer ? copies.back() : copies.front();

@@ -4,7 +4,10 @@
 
 #include <cerrno>
 
+#include "base/rules.h"
 #include "env/whole_file.h"
+#include "group/marks.h"
+#include "group/rebuilds.h"
 #include "wire/pack.h"
 #include "wire/record.h"
 
@@ -51,13 +54,55 @@ Status RosterBook::load() {
   return {};
 }
 
-void RosterBook::set_edition(const Bytes& its_rosters) {
-  of_edition_ = unpack_rosters(its_rosters);
+proto::Request RosterBook::plain_request() const {
+  proto::Request request;
+  request.mutable_known()->set_epoch(UINT64_MAX);
+  request.set_known_rosters(checksum_);
+  return request;
+}
+
+// A host's own file allows nothing: others may differ, and a node that runs on one loads no
+// rosters.
+void RosterBook::set_edition(const Edition& edition, const config::Config& config) {
+  of_edition_ = unpack_rosters(edition.rosters());
+  allows_rebuilds_ = is_accepted(edition.version()) &&
+                     (config.failover.rebuild_after || of_edition_.ends_rebuilds());
+  site_of_.clear();
+  for (const auto& [name, node] : config.nodes) site_of_[name] = node.site;
+  if (drop_marks_of_strangers(latest_)) is_stored_ = false;
+  drop_marks_of_strangers(followed_);
   follow(followed_);
+}
+
+// A later node of the same name begins without them.
+bool RosterBook::drop_marks_of_strangers(Rosters& rosters) const {
+  auto& marks = *rosters.mutable_marks();
+  const auto end = std::remove_if(marks.begin(), marks.end(), [&](const Mark& mark) {
+    return !site_of_.contains(mark.node());
+  });
+  const bool had_any = end != marks.end();
+  marks.erase(end, marks.end());
+  return had_any;
+}
+
+bool RosterBook::allows(const Roster& roster) const {
+  const Roster* known = find_roster(latest_, roster.site(), roster.shard());
+  if (!roster.is_unasked() || (known != nullptr && terms_of(*known) == terms_of(roster))) {
+    return true;
+  }
+  auto is_of_the_site = [&](const std::string& node) {
+    return site_of_.contains(node) && site_of_.at(node) == roster.site();
+  };
+  auto is_sound = [&](const std::string& node) {
+    return node == roster.leaver() || is_of_the_site(node);
+  };
+  return (allows_rebuilds_ || !rule_holds("rebuild-only-if-the-config-allows")) &&
+         is_of_the_site(successor_in(roster)) && std::ranges::all_of(roster.members(), is_sound);
 }
 
 Rosters RosterBook::beyond_the_edition(const Rosters& rosters) const {
   Rosters later;
+  *later.mutable_marks() = rosters.marks();
   for (const Roster& roster : rosters.all()) {
     const Roster* kept = find_roster(of_edition_, roster.site(), roster.shard());
     if (kept == nullptr || version_of(roster) > version_of(*kept)) *later.add_all() = roster;
@@ -74,6 +119,7 @@ void RosterBook::follow(Rosters rosters) {
 // A copy must be able to leave a full disk.
 Rosters RosterBook::of_others(const Rosters& rosters) const {
   Rosters raised = followed_;
+  *raised.mutable_marks() = rosters.marks();
   for (const Roster& roster : rosters.all()) {
     if (std::ranges::count(members_of(roster), node_.name) == 0) raise(raised, roster);
   }
@@ -81,7 +127,12 @@ Rosters RosterBook::of_others(const Rosters& rosters) const {
 }
 
 void RosterBook::learn(const Rosters& rosters) {
-  if (!raise_by_signed(env_.network, latest_, beyond_the_edition(rosters))) return;
+  Rosters news = beyond_the_edition(rosters);
+  auto& all = *news.mutable_all();
+  all.erase(std::remove_if(all.begin(), all.end(), [&](const Roster& one) { return !allows(one); }),
+            all.end());
+  drop_marks_of_strangers(news);
+  if (!raise_by_signed(env_.network, latest_, news)) return;
   is_stored_ = false;
   store();
 }

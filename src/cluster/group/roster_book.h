@@ -1,5 +1,5 @@
-// The latest rosters of both sites that a node has heard of, in its file "rosters". Loop thread
-// only.
+// The latest rosters and marks of both sites that a node has heard of, in its file "rosters". Loop
+// thread only.
 //
 // Invariant: a node of the source site follows a roster that makes it a member only once its disk
 // holds that. So an owner that restarts never goes back to voters that it has left.
@@ -28,19 +28,26 @@ class RosterBook {
   const Rosters& news() const { return news_; }
   std::uint64_t checksum() const { return checksum_; }  // Of those.
 
-  void set_edition(const Bytes& its_rosters);
-  void learn(const Rosters& rosters);  // Those that are signed, and later.
-  void store();                        // Tries again, if the last try failed.
+  proto::Request plain_request() const;  // It asks for no edition, and only for other rosters.
+
+  void set_edition(const Edition& edition, const config::Config& config);
+  void learn(const Rosters& rosters);  // Those that are signed, later, and allowed by that config.
+  bool allows_rebuilds() const { return allows_rebuilds_; }
+  void store();  // Tries again, if the last try failed.
 
  private:
   void follow(Rosters rosters);
-  Rosters of_others(const Rosters& rosters) const;  // Raises the followed ones by those.
+  bool allows(const Roster& roster) const;
+  bool drop_marks_of_strangers(Rosters& rosters) const;  // True if it had any.
+  Rosters of_others(const Rosters& rosters) const;       // Raises the followed ones by those.
   Rosters beyond_the_edition(const Rosters& rosters) const;
 
   env::Env env_;
   config::Node node_;
   Events events_;
   Rosters of_edition_;
+  std::map<std::string, std::string> site_of_;  // By node, in that edition.
+  bool allows_rebuilds_ = false;
   Rosters latest_;
   Rosters followed_;
   Rosters news_;

@@ -4,7 +4,10 @@
 
 #include <algorithm>
 
+#include "base/rules.h"
+#include "group/marks.h"
 #include "group/placement.h"
+#include "group/rebuilds.h"
 #include "wire/owners.h"
 #include "wire/pack.h"
 #include "wire/warrant.h"
@@ -20,12 +23,6 @@ auto key_of(const Roster& roster) {
   return std::pair<std::string_view, std::string_view>(roster.site(), roster.shard());
 }
 
-Bytes terms_of(Roster roster) {
-  roster.clear_warrant();
-  roster.clear_stage();
-  return "roster\n" + roster.SerializeAsString();
-}
-
 Roster roster_at(std::uint64_t version, const config::Shard& shard, const std::string& site,
                  const Nodes& members) {
   Roster roster;
@@ -34,6 +31,7 @@ Roster roster_at(std::uint64_t version, const config::Shard& shard, const std::s
   roster.set_serial(version / kStages);
   roster.set_stage(static_cast<Roster::Stage>(version % kStages));
   roster.mutable_members()->Assign(members.begin(), members.end());
+  roster.set_third(config::seats_of(shard, site).third);
   return roster;
 }
 
@@ -43,8 +41,10 @@ Nodes home_first(Nodes nodes, const std::string& home) {
 }
 
 // As many as the config asks for: its `members`, or else `spares`, the home and its neighbours.
+// Of the last two, those that are `drained` come last.
 Nodes choose_members(const config::Config& config, const config::Shard& shard,
-                     const std::string& site, const Nodes& members, const Nodes& spares) {
+                     const std::string& site, const Nodes& members, const Nodes& spares,
+                     const std::set<std::string>& drained = {}) {
   const std::string& home = shard.home.at(site);
   Nodes chosen;
   auto take_from = [&](const Nodes& nodes) {
@@ -57,8 +57,13 @@ Nodes choose_members(const config::Config& config, const config::Shard& shard,
     }
     return std::ssize(chosen) == config.standby_copies;
   };
-  if (!take_from(home_first(members, home)) && !take_from(spares) && !take_from({home})) {
-    take_from(config.neighbours_of(chosen.front()));
+  if (!take_from(home_first(members, home)) && !take_from(spares)) {
+    const bool takes_home = chosen.empty() || !drained.contains(home);
+    if (!takes_home || !take_from({home})) {
+      Nodes others = config.neighbours_of(chosen.front());
+      std::ranges::stable_partition(others, [&](auto& node) { return !drained.contains(node); });
+      take_from(others);
+    }
   }
   return home_first(std::move(chosen), home);
 }
@@ -74,11 +79,15 @@ config::Seats seats_by(const config::Config& config, const config::Shard& shard,
   spares.insert(spares.begin(), extra);
   config::Seats seats{choose_members(config, shard, roster.site(), members, spares),
                       version_of(roster)};
+  const auto third = config.nodes.find(roster.third());
+  if (third != config.nodes.end() && third->second.site == roster.site())
+    seats.third = third->first;
   if (members.size() != 2 || !std::ranges::is_permutation(seats.members, members) ||
       !config.nodes.contains(extra)) {
     return seats;
   }
   seats.extra = extra;
+  seats.is_unasked = roster.is_unasked();
   seats.stayer = before.front() == roster.leaver() ? before.back() : before.front();
   if (roster.stage() == Roster::SWITCHED) {
     seats.former = home_first(before, shard.home.at(roster.site()));
@@ -93,17 +102,38 @@ std::uint64_t last_version(std::uint64_t version) {
 
 // A move goes on if the config allows that. Its own roster then stays later than this one.
 Roster kept_roster(const config::Config& running, const config::Config& next,
-                   const config::Shard& shard, const std::string& site) {
+                   const config::Shard& shard, const std::string& site,
+                   const std::set<std::string>& drained) {
   const config::Shard& old = running.shards.at(shard.name);
   const config::Seats& seats = config::seats_of(old, site);
   const Nodes members = running.copies_of(old, site);
-  const Nodes kept = choose_members(next, shard, site, members, {seats.extra});
+  const Nodes kept = choose_members(next, shard, site, members, {seats.extra}, drained);
   if (std::ranges::is_permutation(kept, members) && next.nodes.contains(seats.extra)) {
-    return roster_at(last_version(seats.version) - kStages, shard, site,
+    return roster_at(last_version(seats.version) - kStages, old, site,
                      seats.former.empty() ? members : seats.former);
   }
   const bool is_done = seats.version % kStages == Roster::DONE;
-  return roster_at(is_done ? seats.version : last_version(seats.version), shard, site, kept);
+  return roster_at(is_done ? seats.version : last_version(seats.version), old, site, kept);
+}
+
+Status check_both_nodes(env::Network& network, const Roster& rebuild) {
+  const auto witness = network.signer_of(terms_of(rebuild), rebuild.warrant());
+  TRY(witness);
+  const auto successor = network.signer_of(terms_of(rebuild), rebuild.consent());
+  TRY(successor);
+  const bool are_the_two = std::ranges::count(rebuild.members(), witness->name) > 0 &&
+                           witness->name != rebuild.leaver() &&
+                           successor->name == successor_in(rebuild) &&
+                           std::ranges::count(rebuild.members(), successor->name) == 0;
+  if (are_the_two || !rule_holds("two-nodes-sign-a-rebuild")) return {};
+  return fail("it is signed by {} and {}", witness->name, successor->name);
+}
+
+bool may_have_rebuilds(const config::Config& config) {
+  auto is_rebuilt = [](const auto& shard) {
+    return std::ranges::any_of(shard.second.seats, [](auto& one) { return one.second.is_unasked; });
+  };
+  return config.failover.rebuild_after || std::ranges::any_of(config.shards, is_rebuilt);
 }
 
 }  // namespace
@@ -150,7 +180,15 @@ bool raise(Rosters& rosters, const Roster& roster) {
 std::uint64_t checksum_of(const Rosters& rosters) {
   Bytes bytes;
   for (const Roster& roster : rosters.all()) roster.AppendToString(&bytes);
+  for (const Mark& mark : rosters.marks()) mark.AppendToString(&bytes);
   return bytes.empty() ? 0 : XXH3_64bits(bytes.data(), bytes.size());
+}
+
+Bytes terms_of(Roster roster) {
+  roster.clear_warrant();
+  roster.clear_consent();
+  roster.clear_stage();
+  return "roster\n" + roster.SerializeAsString();
 }
 
 Status add_warrant(env::Network& network, Roster& roster) {
@@ -162,6 +200,7 @@ Status add_warrant(env::Network& network, Roster& roster) {
 
 Status check_warrant(env::Network& network, const Roster& roster) {
   if (!Roster::Stage_IsValid(roster.stage())) return fail("its stage is unknown");
+  if (roster.is_unasked()) return check_both_nodes(network, roster);
   return wire::check_warrant(network, terms_of(roster), roster.warrant());
 }
 
@@ -173,8 +212,12 @@ bool raise_by_signed(env::Network& network, Rosters& rosters, const Rosters& new
     // The authority may have been replaced since the order.
     const bool is_known_order = known != nullptr && terms_of(*known) == terms_of(roster) &&
                                 known->warrant() == roster.warrant() &&
+                                known->consent() == roster.consent() &&
                                 Roster::Stage_IsValid(roster.stage());
     if (is_known_order || check_warrant(network, roster)) has_risen |= raise(rosters, roster);
+  }
+  for (const Mark& mark : news.marks()) {
+    if (is_news(rosters, mark) && check_warrant(network, mark)) has_risen |= raise(rosters, mark);
   }
   return has_risen;
 }
@@ -188,6 +231,7 @@ void raise_by_replies(env::Network& network, Rosters& rosters, const Replies& re
       continue;
     }
     for (const Roster& roster : theirs.all()) raise(rosters, roster);
+    for (const Mark& mark : theirs.marks()) raise(rosters, mark);
   }
 }
 
@@ -223,6 +267,7 @@ std::optional<Roster> move_under_way(const config::Shard& shard, const std::stri
       roster_at(seats.version, shard, site, has_switched ? seats.former : seats.members);
   roster.set_leaver(has_switched ? seats.extra : other);
   roster.set_joiner(has_switched ? other : seats.extra);
+  roster.set_is_unasked(seats.is_unasked);
   return roster;
 }
 
@@ -235,6 +280,8 @@ Roster next_roster(const config::Config& config, const config::Shard& shard,
 Rosters keep_copies(const config::Config& running, const Rosters& known, const wire::Epoch& epoch,
                     const config::Config& next) {
   Rosters kept;
+  kept.set_ends_rebuilds(may_have_rebuilds(running) && !next.failover.rebuild_after);
+  const std::set<std::string> drained = drained_nodes(known);
   for (const auto& [site, unused] : next.sites) {
     // Such a site's second copies have never held anything.
     const bool has_only_homes =
@@ -243,11 +290,11 @@ Rosters keep_copies(const config::Config& running, const Rosters& known, const w
       const Nodes by_order = choose_members(next, shard, site, {}, {});
       const Roster* namesake = find_roster(known, site, name);
       Roster roster = roster_at(namesake != nullptr ? last_version(version_of(*namesake)) : 0,
-                                shard, site, by_order);
+                                shard, site, choose_members(next, shard, site, {}, {}, drained));
       if (running.shards.contains(name) &&
           (!has_only_homes || wire::owner_number(epoch, name) != 0 ||
            config::seats_of(running.shards.at(name), site).version != 0)) {
-        roster = kept_roster(running, next, shard, site);
+        roster = kept_roster(running, next, shard, site, drained);
       }
       if (version_of(roster) != 0 || !std::ranges::equal(roster.members(), by_order)) {
         *kept.add_all() = std::move(roster);

@@ -24,9 +24,11 @@ const Roster* find_roster(const Rosters& rosters, const std::string& site,
 bool raise(Rosters& rosters, const Roster& roster);   // True if that was news.
 std::uint64_t checksum_of(const Rosters& rosters);    // Zero if there are none.
 
+Bytes terms_of(Roster roster);  // What is signed.
 Status add_warrant(env::Network& network, Roster& roster);
+// Fails unless an operator has signed it, or the two nodes that group/rebuilds.h names.
 Status check_warrant(env::Network& network, const Roster& roster);
-// Raises `rosters` by those of `news` that an operator has signed.
+// Raises `rosters` by the rosters and marks of `news` that are rightly signed.
 bool raise_by_signed(env::Network& network, Rosters& rosters, const Rosters& news);
 // For a command. What two nodes agree on needs no signature, as the authority may have been
 // replaced.
@@ -39,12 +41,12 @@ void seat(config::Config& config, const Rosters& rosters);
 void reseat(config::Config& config, const Bytes& of_edition, const Rosters& rosters);
 // The move that these seats show, without what only its order has. None unless one is under way.
 std::optional<Roster> move_under_way(const config::Shard& shard, const std::string& site);
-// The beginning of the shard's next order: its serial and members.
+// The beginning of the shard's next order: its serial, members and third voter.
 Roster next_roster(const config::Config& config, const config::Shard& shard,
                    const std::string& site);
 
-// What the edition of `next` must say, so that no copy leaves a node which stays. `running` has
-// been seated by `known`.
+// What the edition of `next` must say, so that no copy leaves a node which stays, and no second
+// copy comes to a drained one. `running` has been seated by `known`.
 Rosters keep_copies(const config::Config& running, const Rosters& known, const wire::Epoch& epoch,
                     const config::Config& next);
 

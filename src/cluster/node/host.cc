@@ -3,9 +3,13 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/join.h"
 #include "config/change.h"
 #include "group/cut_off.h"
+#include "group/marks.h"
+#include "group/rebuilds.h"
 #include "node/config_checks.h"
+#include "node/healing.h"
 #include "node/local_copies.h"
 #include "node/mover.h"
 #include "node/rack_changes.h"
@@ -20,6 +24,23 @@ Host::Host(env::Env env, config::Config& config, group::Seat seat, Events events
       config_(config),
       events_(std::move(events)),
       keeper_(env, std::move(seat), *this) {}
+
+void Host::shut_down(Callback<> done) {
+  if (!node_) return done();
+  auto one_done = join(2, [done = std::move(done)](const Status&) mutable { done(); });
+  healing_->announce_stop(one_done);
+  node_->shut_down(one_done);
+}
+
+void Host::stop_serving() {
+  if (node_) node_->shut_down([] {});
+}
+
+void Host::consult(const group::proto::Request& request, bool is_operator,
+                   Callback<group::proto::Reply> done) {
+  if (!node_ || node_->is_stopping()) return done({});
+  healing_->consult(request, is_operator, std::move(done));
+}
 
 std::vector<std::string> Host::names() const {
   return node_ ? node_->names() : std::vector<std::string>{};
@@ -66,6 +87,7 @@ void Host::run_on(config::Document document) {
   unfit_ = *prepared_;
   follow_document();
   if (node_) tend_moves();
+  if (node_) healing_->follow_config();
   if (strays_) strays_->look_soon();
 }
 
@@ -84,6 +106,7 @@ void Host::follow_document() {
       status.mutable_fitness()->set_shows_mandates(true);
       events_.describe(status);
       if (strays_) strays_->describe(status);
+      if (healing_) healing_->describe(status);
       describe_unfit(unfit_, keeper_.seat().self().site, status);
     };
     auto is_too_large = [this](const std::string& volume) {
@@ -91,6 +114,13 @@ void Host::follow_document() {
     };
     node_ = std::make_unique<Node>(env_, config_, name(), keeper_,
                                    Node::Events{describe, events_.make_room, is_too_large});
+    auto on_order = [this](const group::Roster& rebuild) {
+      env_.log.warn("gives the order to {}", group::describe_rebuild(rebuild));
+      events_.note_order(rebuild.warrant(), group::describe_rebuild(rebuild),
+                         rebuild.stage() == group::Roster::DONE ? "done" : "begun");
+    };
+    healing_ = std::make_shared<Healing>(env_, config_, config_.nodes.at(name()), *node_,
+                                         keeper_.rosters(), on_order);
     return events_.after_change();
   }
   events_.before_change();
@@ -121,6 +151,7 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   group::seat(next.config, known);
   // Until the group has a config, this node's file may be the wrong one.
   if (group::is_accepted(keeper_.edition().version())) TRY(check_homes(config_, next.config));
+  TRY(group::check_spares_the_drained(config_, next.config, known));
   for (const auto& [other, unused] : config_.nodes) {
     if (next.config.nodes.contains(other)) continue;
     if (other == name() || node_->membership()->knows_to_be_running(other)) {
@@ -269,9 +300,15 @@ void Host::tend_moves() {
     const std::uint64_t checksum = keeper_.rosters().checksum();
     if (!strays_->is_busy() && std::exchange(followed, checksum) != checksum) follow_rosters();
   };
+  auto on_end = [this](const group::Roster& move) {
+    if (!move.is_unasked()) return;
+    events_.note_order(move.warrant(), group::describe_rebuild(move),
+                       move.stage() == group::Roster::DONE ? "done" : "undone");
+  };
   mover_ = std::make_shared<Mover>(
       env_, config_, self.site, keeper_.rosters(),
-      Mover::Events{record, [this] { return !node_->is_stopping() && standing().leads; }, on_tick});
+      Mover::Events{record, [this] { return !node_->is_stopping() && standing().leads; }, on_tick,
+                    on_end});
 }
 
 }  // namespace tidemark::node

@@ -8,6 +8,7 @@
 
 namespace tidemark::node {
 
+class Healing;
 class Mover;
 class Strays;
 
@@ -23,6 +24,9 @@ class Host : public nbd::Catalog, private group::Follower {
     // These two are as in Node::Events.
     std::function<void(admin::proto::NodeStatus&)> describe = [](auto&) {};
     std::function<void(Callback<>)> make_room = [](Callback<> done) { done(); };
+    // For the log of orders: one that this node gave or ended. Its `id` stays the same.
+    std::function<void(const Bytes& id, const std::string& words, const std::string& outcome)>
+        note_order = [](const auto&...) {};
   };
 
   // It overwrites `config`, which must outlive it.
@@ -34,7 +38,7 @@ class Host : public nbd::Catalog, private group::Follower {
   Node& node() const { return *node_; }
   group::ConfigKeeper& keeper() { return keeper_; }
   const group::ConfigKeeper& keeper() const { return keeper_; }
-  void shut_down(Callback<> done) { node_ ? node_->shut_down(std::move(done)) : done(); }
+  void shut_down(Callback<> done);  // On purpose.
 
   std::vector<std::string> names() const override;
   Result<std::shared_ptr<nbd::Export>> open(const std::string& name) override;
@@ -52,9 +56,9 @@ class Host : public nbd::Catalog, private group::Follower {
   void retire(const group::Edition& edition) override;
   void take_again() override;
   void follow_rosters() override;
-  void stop_serving() override {
-    shut_down([] {});
-  }
+  void consult(const group::proto::Request& request, bool is_operator,
+               Callback<group::proto::Reply> done) override;
+  void stop_serving() override;
 
   const std::string& name() const { return keeper_.seat().node; }
   Result<DiskJob> check(config::Config& next, bool is_dry_run) const;
@@ -72,6 +76,7 @@ class Host : public nbd::Catalog, private group::Follower {
   group::ConfigKeeper keeper_;
   std::shared_ptr<Mover> mover_;  // These two, once any shard has a roster.
   std::shared_ptr<Strays> strays_;
+  std::shared_ptr<Healing> healing_;  // Once the node runs.
 };
 
 }  // namespace tidemark::node

@@ -81,9 +81,7 @@ void Mover::overrule() {
 // A node that this misses hears of it from its peers, as the other site does.
 void Mover::spread() {
   if (std::exchange(spread_, book_.checksum()) == book_.checksum()) return;
-  group::proto::Request request;
-  request.mutable_known()->set_epoch(UINT64_MAX);
-  request.set_known_rosters(book_.checksum());
+  group::proto::Request request = book_.plain_request();
   request.set_rosters(book_.news().SerializeAsString());
   if (!lines_) lines_.emplace(env_);
   lines_->ask(config_.nodes_of(site_), request, {.in_all = kAnswerPatience},
@@ -94,7 +92,7 @@ void Mover::on_answers(const status::Answers& answers) {
   const Nanos now = env_.clock.steady();
   const auto before = std::exchange(patient_since_, {});
   std::vector<Roster> steps;
-  std::set<std::tuple<std::string, std::string, std::string>> unfilled;
+  std::set<std::tuple<std::string, std::string, std::string>> unfilled, undone;
   for (Roster& roster : under_way()) {
     // A move that began meanwhile was not asked about.
     const bool is_asked = std::ranges::binary_search(surveyed_, roster.joiner());
@@ -103,7 +101,12 @@ void Mover::on_answers(const status::Answers& answers) {
       const Nanos since = patient_since_[id] = before.contains(id) ? before.at(id) : now;
       if (now - since < kPatience) step.next.reset();
     }
-    if (!step.next && roster.stage() == Roster::FILLING) unfilled.insert(route_of(config_, roster));
+    if (step.next != Roster::SWITCHED && roster.stage() == Roster::FILLING &&
+        (!step.next || roster.is_unasked())) {
+      unfilled.insert(route_of(config_, roster));
+    }
+    if (step.next == Roster::UNDONE && roster.is_unasked())
+      undone.insert(route_of(config_, roster));
     if (!step.next) continue;
     if (step.next == Roster::UNDONE) {
       env_.log.warn("{}: its move from {} to {} is undone, as {}", roster.shard(), roster.leaver(),
@@ -116,11 +119,19 @@ void Mover::on_answers(const status::Answers& answers) {
   std::erase_if(steps, [&](const Roster& roster) {
     return roster.stage() == Roster::SWITCHED && unfilled.contains(route_of(config_, roster));
   });
+  for (Roster& roster : under_way()) {
+    if (roster.stage() != Roster::FILLING || !roster.is_unasked() ||
+        !undone.contains(route_of(config_, roster))) {
+      continue;
+    }
+    roster.set_stage(Roster::UNDONE);
+    steps.push_back(std::move(roster));
+  }
   steps.empty() || !events_.leads() ? void(is_busy_ = false) : take(std::move(steps));
 }
 
 void Mover::take(std::vector<Roster> steps) {
-  auto edit = [steps = std::move(steps), judged = book_.all()](
+  auto edit = [steps, judged = book_.all()](
                   group::Rosters stored) -> Result<std::optional<group::Rosters>> {
     bool has_changed = false;
     for (const Roster& next : steps) {
@@ -133,9 +144,14 @@ void Mover::take(std::vector<Roster> steps) {
     }
     return has_changed ? std::optional(std::move(stored)) : std::nullopt;
   };
-  key_.change(std::move(edit), [this](const Status& changed) {
+  key_.change(std::move(edit), [this, steps = std::move(steps)](const Status& changed) {
     is_busy_ = false;
-    if (changed) book_.learn(key_.value());
+    if (!changed) return;
+    for (const Roster& step : steps) {
+      const Roster* stored = group::find_roster(key_.value(), step.site(), step.shard());
+      if (step.stage() >= Roster::DONE && !group::outranks(*stored, step)) events_.on_end(step);
+    }
+    book_.learn(key_.value());
   });
 }
 

@@ -16,7 +16,8 @@ class Mover {
   struct Events {
     std::function<const wire::SiteRecord&()> record;
     std::function<bool()> leads;
-    Callback<> on_tick;  // Several times a second, whether it leads or not.
+    Callback<> on_tick;                     // Several times a second, whether it leads or not.
+    Callback<const group::Roster&> on_end;  // This node has ended that move.
   };
 
   // The references outlive it.

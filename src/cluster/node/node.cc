@@ -343,7 +343,7 @@ void Node::follow_config(const config::Config& before) {
 }
 
 void Node::follow_rosters(const config::Config& before) {
-  if (source_) source_->follow_config();
+  if (source_) source_->follow_rosters();
   for (auto& [name, shard] : shards_) {
     if (before.shards.at(name).seats != config_.shards.at(name).seats) shard->follow_rosters();
   }

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::uint32_t kMostUnaskedInARow = 2;  // There and back.
 constexpr Nanos kRest = 10min;                   // It ends a row.
+constexpr int kMostEarlierOwners = 4;            // Each site record has them.
 constexpr Nanos kShortestSilence = 1s;           // A crowded machine pauses for less.
 
 std::uint32_t unasked_in_a_row(const wire::Owner& owner, Nanos wall_time) {
@@ -90,11 +91,13 @@ std::string why_not_unasked(const mirror::ShardKey& seal, std::optional<Nanos> m
     return "its node was stopped on purpose";
   }
   if (!move_after) return "failover.move_after is \"never\"";
-  return why_handovers_rest(seal.owner(), wall_time);
+  return why_handovers_rest(seal.owner(), seal.heir_terms().heir(), wall_time);
 }
 
-std::string why_handovers_rest(const wire::Owner& owner, Nanos wall_time) {
-  if (unasked_in_a_row(owner, wall_time) < kMostUnaskedInARow ||
+std::string why_handovers_rest(const wire::Owner& owner, const std::string& heir, Nanos wall_time) {
+  // Releases up to 0.2.1 list none, and had no other heir.
+  const bool is_a_return = owner.earlier().empty() || std::ranges::count(owner.earlier(), heir) > 0;
+  if (!is_a_return || unasked_in_a_row(owner, wall_time) < kMostUnaskedInARow ||
       !rule_holds("no-handover-back-and-forth")) {
     return "";
   }
@@ -122,7 +125,15 @@ mirror::ShardKey handed_over(mirror::ShardKey seal, const std::string& owner, bo
       ship::to_wire(store::Position{seal.durable().incarnation(), Lsn{seal.end()}});
   heir.set_since_unix_s(wall_time / 1s);
   heir.set_is_quiesced(seal.heir_terms().bar_is_inherited());
-  if (!is_asked) heir.set_unasked_in_a_row(unasked_in_a_row(seal.owner(), wall_time) + 1);
+  if (!is_asked) {
+    heir.set_unasked_in_a_row(unasked_in_a_row(seal.owner(), wall_time) + 1);
+    heir.add_earlier(owner);
+    for (const std::string& earlier : seal.owner().earlier()) {
+      if (heir.unasked_in_a_row() > 1 && heir.earlier_size() < kMostEarlierOwners) {
+        heir.add_earlier(earlier);
+      }
+    }
+  }
 
   seal.set_state(mirror::ShardKey::HANDING_OVER);
   seal.clear_cause();

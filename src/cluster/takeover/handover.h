@@ -40,7 +40,8 @@ struct Estate {
 std::string obstacle_to_handover(const mirror::ShardKey& seal, const Estate& estate);
 std::string why_not_unasked(const mirror::ShardKey& seal, std::optional<Nanos> move_after,
                             Nanos wall_time);
-std::string why_handovers_rest(const wire::Owner& owner, Nanos wall_time);  // One of those.
+// One of those. It holds back only a return to an earlier owner.
+std::string why_handovers_rest(const wire::Owner& owner, const std::string& heir, Nanos wall_time);
 
 // How long a silent owner is given before it is sealed, so that the lease has run out when the
 // handover is due. No limit if there is none: its neighbours' channels then decide.

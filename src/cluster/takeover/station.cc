@@ -61,6 +61,18 @@ void Station::set_owners(Group group) {
   if (takeover_leader_) takeover_leader_->on_owners();
 }
 
+void Station::set_seats(Group group) {
+  auto nodes_of = [](const StandIn::Shard& shard) {
+    return std::tie(shard.standby_nodes, shard.peers, shard.local_copy, shard.extra_copy);
+  };
+  for (const auto& [name, shard] : group.shards) {
+    if (takeover_leader_ && nodes_of(shard) != nodes_of(group_.shards.at(name))) {
+      takeover_leader_->on_seats(name);
+    }
+  }
+  group_ = std::move(group);
+}
+
 // Only an heir that has been decided writes its key.
 void Station::note_owner(const std::string& shard, const mirror::ShardKey& shard_key) {
   const StandIn::Shard& configured = group_.shards.at(shard);

@@ -34,8 +34,9 @@ class Station {
   bool has_word_for_etcd() const { return env_.clock.steady() < etcd_trusted_until_; }
   // Of the same epoch. A takeover leader begins anew, as at a new leader.
   void set_group(Group group);
-  void set_owners(
-      Group group);  // The same if nothing else differs, and the takeover leader goes on.
+  // The same if nothing but these differs. The takeover leader goes on, and so do its clocks.
+  void set_owners(Group group);
+  void set_seats(Group group);
   TakeoverLeader* takeover_leader() const {
     return takeover_leader_.get();
   }  // Null, except at the leader.

@@ -126,6 +126,11 @@ void TakeoverLeader::on_owners() {
   look_soon();
 }
 
+void TakeoverLeader::on_seats(const std::string& shard) {
+  cases_.at(shard).stand_in.reset();
+  look_soon();
+}
+
 void TakeoverLeader::look_soon() {
   if (!std::exchange(has_news_, true) && !is_looking_) timer_->set(kLookDelay);
 }

@@ -48,7 +48,8 @@ class TakeoverLeader {
 
   // Call when `own` has changed. No shard that it names has a stand-in when this returns.
   void on_reports();
-  void on_owners();  // Call when the group has changed in nothing but those.
+  void on_owners();                         // Call when the group has changed in nothing but those.
+  void on_seats(const std::string& shard);  // Its copies or peers are on other nodes.
   std::vector<AbsentShard> absent_shards() const;
   std::optional<Prospect> prospect_of(const std::string& shard) const;  // If it is absent.
   void order_handover(const std::string& shard);  // At its present seal, or not at all.

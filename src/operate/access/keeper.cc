@@ -1,5 +1,7 @@
 #include "access/keeper.h"
 
+#include <xxhash.h>
+
 #include "access/protocol.h"
 
 namespace tidemark::access {
@@ -49,6 +51,19 @@ Keeper::Keeper(env::Env env, const config::Config& config, const config::Node& s
 }
 
 Keeper::~Keeper() { gate_.on_visit({}); }
+
+void Keeper::note_own_order(const config::Node& self, ByteView id, const std::string& words,
+                            const std::string& outcome) {
+  proto::Entry entry;
+  entry.set_id(XXH3_64bits(id.data(), id.size()));
+  entry.set_unix_ms(env_.clock.wall() / 1ms);
+  entry.set_key(self.name);
+  entry.set_role(std::string(pki::role_name(pki::Role::kNode)));
+  entry.set_host(self.address.host);
+  entry.set_words(words);
+  entry.set_outcome(outcome);
+  if (log_.take(std::move(entry))) note_news();
+}
 
 void Keeper::note_asked(std::size_t neighbour) {
   asked_.insert(neighbour);

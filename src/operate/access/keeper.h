@@ -22,6 +22,9 @@ class Keeper {
   const OrderLog& log() const { return log_; }
   // After each new decree, once its file has been written or has failed.
   void on_stored(Callback<> follow) { on_stored_ = std::move(follow); }
+  // Logs an order that this node has given by itself. Those with one `id` make one entry.
+  void note_own_order(const config::Node& self, ByteView id, const std::string& words,
+                      const std::string& outcome);
 
  private:
   void on_request(wire::CallerId caller, const proto::Request& request);

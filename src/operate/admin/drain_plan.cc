@@ -1,38 +1,37 @@
 // Where the shards and copies of some nodes go, so that those can be removed.
 #include <algorithm>
 
+#include "admin/drain_marks.h"
 #include "admin/move.h"
+#include "admin/placer.h"
 #include "config/quantity.h"
-#include "group/placement.h"
-#include "group/rosters.h"
 #include "status/whereabouts.h"
 #include "wire/owners.h"
 
 namespace tidemark::admin {
 namespace {
 
-// Shards that go everywhere together.
-struct Party {
-  std::set<std::string> shards;
-  std::vector<std::string> members;  // At a source, the owner is the first.
-  std::uint64_t bytes = 0;
-  std::optional<group::Roster> under_way;
-};
+constexpr group::Lines::Patience kPatienceForStocks{.in_all = 2s};
 
 class Planner {
  public:
   Planner(const config::Config& config, const std::set<std::string>& drained,
-          const status::SiteStatus& status, const status::Answers& answers)
+          const status::SiteStatus& status, const status::Answers& answers,
+          const group::Replies& stocks)
       : config_(config),
         drained_(drained),
         status_(status),
         answers_(answers),
-        plan_{status.site, status.epoch.number()} {}
+        plan_{status.site, status.epoch.number()},
+        placer_(config, status.site, status.epoch, stocks) {
+    const std::set<std::string> marked = drained_nodes_in(answers);
+    for (const auto& [node, answer] : answers.nodes) {
+      if (!drained.contains(node) && !marked.contains(node)) takers_.insert(node);
+    }
+  }
 
   Result<MovePlan> plan() {
-    std::vector<Party> parties = find_parties();
-    std::ranges::stable_sort(parties, std::greater{}, &Party::bytes);
-    for (Party& party : parties) {
+    for (Party party : placer_.parties()) {
       const bool is_touched = std::ranges::any_of(party.members, is_drained());
       if (party.under_way && drained_.contains(party.under_way->joiner())) {
         return fail("shard {} is moving to {}: let that end, or `tidemark move --cancel` it",
@@ -49,63 +48,16 @@ class Planner {
     return [this](const std::string& node) { return drained_.contains(node); };
   }
 
-  std::vector<Party> find_parties() {
-    std::vector<Party> parties;
-    std::set<std::string> seen;
-    for (const auto& [name, shard] : config_.shards) {
-      if (seen.contains(name)) continue;
-      Party& party = parties.emplace_back(neighbouring_kin(config_, shard, plan_.site));
-      party.under_way = group::move_under_way(shard, plan_.site);
-      party.members = config_.copies_of(shard, plan_.site);
-      if (party.under_way) {
-        party.members.assign(party.under_way->members().begin(), party.under_way->members().end());
-      }
-      if (is_source()) {
-        const std::string& owner = owner_of(name);
-        std::erase_if(party.shards, [&](const auto& other) { return owner_of(other) != owner; });
-        std::ranges::stable_partition(party.members, [&](auto& node) { return node == owner; });
-      }
-      for (const std::string& one : party.shards) {
-        seen.insert(one);
-        for (const config::Volume& volume : config_.shards.at(one).volumes) {
-          party.bytes += volume.size;
-        }
-      }
-      for (const std::string& node : party.members) held_[node] += party.bytes;
-      served_[party.members.front()] += party.bytes;
-    }
-    return parties;
-  }
-
-  const std::string& owner_of(const std::string& shard) const {
-    return group::Placement(config_, status_.epoch, config_.shards.at(shard)).owner();
-  }
-
-  // Another rack than the copy that stays comes first, and then the least load.
   Result<std::string> choose(const Party& party, const std::string& stayer, bool is_to_serve) {
-    std::vector<std::string> nodes;
-    for (const auto& [node, answer] : answers_.nodes) {
-      if (!drained_.contains(node) && std::ranges::count(party.members, node) == 0) {
-        nodes.push_back(node);
-      }
-    }
-    if (nodes.empty()) {
-      return fail("no other node that answers could take a copy of shard {}: add one",
-                  *party.shards.begin());
-    }
-    return std::ranges::min(nodes, {}, [&](const std::string& node) {
-      const std::string& rack = config_.nodes.at(node).rack;
-      const bool shares_a_rack =
-          !rack.empty() && !drained_.contains(stayer) && rack == config_.nodes.at(stayer).rack;
-      return std::tuple(shares_a_rack, is_to_serve ? served_[node] : 0, held_[node]);
-    });
+    return placer_.choose(
+        party, takers_, drained_.contains(stayer) ? "" : stayer,
+        [&](const std::string& node) { return is_to_serve ? placer_.served_by(node) : 0; });
   }
 
   void replace(Party& party, std::size_t member, const std::string& to,
                std::vector<CopyMove>& moves) {
     const std::string from = std::exchange(party.members.at(member), to);
-    held_[from] -= party.bytes;
-    held_[to] += party.bytes;
+    placer_.note_copy(party, from, to);
     for (const std::string& shard : party.shards) moves.push_back({shard, from, to});
   }
 
@@ -148,11 +100,11 @@ class Planner {
     if (must_copy_first) TRY(idlest);
     // That costs a second copy, so it must spare the partner a load that another node can take.
     const bool is_worth_it = idlest && !has_moved &&
-                             served_[*idlest] < served_[party.members.back()] &&
+                             placer_.served_by(*idlest) < placer_.served_by(party.members.back()) &&
                              status_.serving_shards.contains(*party.shards.begin());
     if (must_copy_first || is_worth_it) replace(party, 1, *idlest, plan_.copies);
     const std::string heir = party.members.back();
-    served_[heir] += party.bytes;
+    placer_.note_handover(party, heir);
     for (const std::string& shard : party.shards) {
       plan_.moves.push_back({shard, owner, heir, wire::owner_number(status_.epoch, shard) + 1,
                              databases_of(config_.shards.at(shard))});
@@ -165,8 +117,8 @@ class Planner {
   const status::SiteStatus& status_;
   const status::Answers& answers_;
   MovePlan plan_;
-  std::map<std::string, std::uint64_t> held_;  // Bytes, by node.
-  std::map<std::string, std::uint64_t> served_;
+  Placer placer_;
+  std::set<std::string> takers_;
 };
 
 }  // namespace
@@ -185,7 +137,15 @@ Result<MovePlan> plan_drain(Desk& desk, const std::string& site,
   if (config.nodes_of(site).size() < nodes.size() + 2) {
     return fail("a shard's two copies need two nodes that stay: add some to site {} first", site);
   }
-  return Planner(config, nodes, status, answers).plan();
+  group::proto::Request request;
+  request.mutable_known()->set_epoch(UINT64_MAX);
+  request.set_wants_stock(true);
+  std::vector<std::string> present;
+  for (const auto& [node, answer] : answers.nodes) present.push_back(node);
+  group::Lines lines(desk.env());
+  const auto stocks = desk.await<group::Replies>(
+      [&](auto done) { lines.ask(present, request, kPatienceForStocks, std::move(done)); });
+  return Planner(config, nodes, status, answers, stocks).plan();
 }
 
 }  // namespace tidemark::admin

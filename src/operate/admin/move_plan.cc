@@ -1,6 +1,7 @@
 // Which shards a move's names stand for, and where each can go.
 #include <algorithm>
 
+#include "admin/drain_marks.h"
 #include "admin/move.h"
 #include "config/quantity.h"
 #include "group/companions.h"
@@ -85,6 +86,9 @@ Status add_copy(const config::Config& config, const config::Shard& shard, const 
   }
   if (std::ranges::count(members, from) == 0) {
     return fail("{} holds no copy of shard {}", from, shard.name);
+  }
+  if (drained_nodes_in(answers).contains(to)) {
+    return fail("{0} is drained: run `tidemark drain {0} --undo` first", to);
   }
   TRY(check_copies_can_move(config, plan.site, answers));
   plan.copies.push_back({shard.name, from, to});

@@ -1,4 +1,5 @@
 
+#include "admin/drain_marks.h"
 #include "admin/move.h"
 #include "cli/command.h"
 #include "cli/output.h"
@@ -13,6 +14,7 @@ struct Options {
   admin::MoveWish wish;
   std::vector<std::string> drained;
   bool yes = false;
+  bool undoes = false;
 };
 
 std::string describe(const admin::Move& move) {
@@ -111,10 +113,26 @@ Status move_shards(const Invocation& invocation, const Options& options) {
   TRY(opened);
   Session& session = **opened;
   const std::vector<std::string>& drained = options.drained;
+  auto mark = [&] {
+    return admin::mark_drained(session.desk(), invocation.site, {drained.begin(), drained.end()},
+                               !options.undoes);
+  };
+  if (options.undoes) {
+    TRY(mark());
+    report() = Json::array();
+    fmt::print("{} may take copies again. None moves back by itself: use `tidemark move`.\n",
+               fmt::join(drained, ", "));
+    return {};
+  }
   auto plan = drained.empty() ? admin::plan_move(session.desk(), invocation.site, options.wish)
                               : admin::plan_drain(session.desk(), invocation.site,
                                                   {drained.begin(), drained.end()});
   if (!plan) return fail("nothing was moved: {}", plan.error().message);
+  if (!drained.empty() && options.yes) {
+    TRY(mark());
+    fmt::print("{} will take no new copies, until `tidemark drain --undo`.\n",
+               fmt::join(drained, ", "));
+  }
   Status outcome = follow_plan(session, *plan, options);
   report_moves(session.config(), *plan, outcome);
   if (!outcome || drained.empty()) return outcome;
@@ -129,6 +147,7 @@ void add_drain_command(CLI::App& app) {
       app, "drain", "Move every shard and copy off some nodes",
       [options](const Invocation& invocation) { return move_shards(invocation, *options); });
   command.add_option("node", options->drained, "It need not run")->required();
+  command.add_flag("--undo", options->undoes, "Let them take copies again");
   command.add_flag("--yes", options->yes, "Do it. Without this, only show the plan");
 }
 

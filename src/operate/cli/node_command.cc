@@ -185,7 +185,8 @@ Status run_node(const NodeOptions& options) {
                            fitness.set_has_drill(
                                std::ranges::any_of(host->names(), undo::is_drill_export));
                          },
-                         [&](Callback<> done) { reserve.lend(std::move(done)); }});
+                         [&](Callback<> done) { reserve.lend(std::move(done)); },
+                         [&](const auto&... order) { keeper.note_own_order(self, order...); }});
   nbd::Endpoints endpoints{.unix_path = self.nbd_socket, .volume_behind = devices::device_of};
   if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};
   node::ExportNames exports(*host);

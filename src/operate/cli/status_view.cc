@@ -8,6 +8,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "admin/drain_marks.h"
 #include "config/quantity.h"
 #include "os/clock.h"
 #include "status/block_health.h"
@@ -102,7 +103,9 @@ std::string list_whereabouts(const status::Outlook& outlook, bool shows_all) {
 
 std::string list_moves(const status::Outlook& outlook) {
   std::string text;
-  for (const status::MoveProgress& move : outlook.moves) text += row("moving", move.describe());
+  for (const status::MoveProgress& move : outlook.moves) {
+    text += row(move.is_unasked ? "rebuilding" : "moving", move.describe());
+  }
   for (const auto& [node, answer] : outlook.seen.here.answers->nodes) {
     for (const auto& [shard, why] : std::map<std::string, std::string>(
              answer.stray_copies().begin(), answer.stray_copies().end())) {
@@ -112,12 +115,45 @@ std::string list_moves(const status::Outlook& outlook) {
   return text;
 }
 
+std::string describe(const admin::proto::Absence& absence) {
+  const std::string shards = status::name_a_few({absence.shards().begin(), absence.shards().end()});
+  const std::string what = absence.is_only_a_voter()
+                               ? fmt::format("{} as the third voter of {}", absence.node(), shards)
+                               : fmt::format("the copies of {} on {}", shards, absence.node());
+  if (!absence.obstacle().empty()) return fmt::format("not {}, as {}", what, absence.obstacle());
+  return fmt::format(
+      "{}, in {} unless it returns", what,
+      config::format_duration(std::chrono::ceil<std::chrono::seconds>(Nanos{absence.due_in_ns()})));
+}
+
+std::string list_absences(const status::Outlook& outlook) {
+  std::string text;
+  for (const auto& absence : outlook.absences) text += row("to rebuild", describe(absence));
+  const std::set<std::string> drained = admin::drained_nodes_in(*outlook.seen.here.answers);
+  if (drained.empty()) return text;
+  return text + row("drained", status::name_a_few({drained.begin(), drained.end()}));
+}
+
+Json absences_of(const status::Outlook& outlook) {
+  Json absences = Json::array();
+  for (const admin::proto::Absence& one : outlook.absences) {
+    absences.push_back(
+        {{"node", one.node()},
+         {"shards", std::vector<std::string>(one.shards().begin(), one.shards().end())},
+         {"voter_only", one.is_only_a_voter()},
+         {"seconds_left", one.has_due_in_ns() ? Json(to_seconds(Nanos{one.due_in_ns()})) : Json()},
+         {"waits_for", or_null(one.obstacle())}});
+  }
+  return absences;
+}
+
 Json moves_of(const status::Outlook& outlook) {
   Json moves = Json::array();
   for (const status::MoveProgress& move : outlook.moves) {
     moves.push_back({{"shard", move.shard},
                      {"from", move.from},
                      {"to", move.to},
+                     {"rebuild", move.is_unasked},
                      {"copied_bytes", move.copied_bytes},
                      {"waits_for", or_null(move.waits_for)}});
   }
@@ -179,6 +215,8 @@ constexpr std::array kFromTheNodes{"committed_cut",
                                    "newest_cut",
                                    "left_behind",
                                    "moves",
+                                   "to_rebuild",
+                                   "drained_nodes",
                                    "unprotected_volumes",
                                    "unconfirmed_volumes",
                                    "pending_volumes",
@@ -232,7 +270,7 @@ std::string answer_as_text(const status::Outlook& outlook, bool shows_all) {
                                             copy.problem().empty() ? "current" : copy.problem()));
     }
     text += list_whereabouts(outlook, shows_all);
-    text += list_moves(outlook);
+    text += list_moves(outlook) + list_absences(outlook);
     text += row("blocks", describe(status::total_blocks(answers)));
   }
   return text + list_problems(outlook, shows_all).text;
@@ -299,6 +337,8 @@ Json status_as_json(const status::Outlook& outlook, const status::Verdict& verdi
        {"local_copies", local_copies_of(status)},
        {"shards", shards_of(outlook)},
        {"moves", moves_of(outlook)},
+       {"to_rebuild", absences_of(outlook)},
+       {"drained_nodes", admin::drained_nodes_in(answers)},
        {"second_copy_lag_seconds", or_null(status.second_copy_lag)},
        {"backlog_bytes", or_null(outlook.backlog_bytes)},
        {"slowest_shard", or_null(status.slowest_shard)},

@@ -263,6 +263,7 @@ Result<std::string> write_out(Plan plan) {
                     {"first_source", plan.source.name},
                     {"replication", std::move(replication)},
                     {"storage", std::move(storage)},
+                    {"failover", toml::table{{"rebuild_after", "30 min"}}},
                     {"sites", std::move(sites)},
                     {"nodes", std::move(nodes)},
                     {"shards", describe_shards(plan)}};

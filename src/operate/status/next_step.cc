@@ -5,6 +5,7 @@
 
 #include "config/quantity.h"
 #include "group/placement.h"
+#include "group/rebuilds.h"
 #include "status/move_progress.h"
 #include "status/problem_code.h"
 #include "wire/images.h"
@@ -149,28 +150,66 @@ class Judge {
       return {Roster::UNDONE, leaver_.name + " has come to serve it"};
     }
     if (is_filling() && placement.owner() == joiner_.name) return {Roster::SWITCHED};
-    if (wire::feeds_second_copies(record_, roster_.site())) {
-      return wait("the other site has yet to rejoin");
-    }
+    const bool has_moved = placement.owner() == joiner_.name;
+    const Voice& owner = has_moved ? joiner_ : stayer_;
+    const Voice& partner = has_moved ? stayer_ : joiner_;
+    if (wire::feeds_second_copies(record_, roster_.site()))
+      return before_the_rejoin(owner, partner);
     if (placement.lasting_copy().empty()) {
       return is_filling() ? Step{Roster::UNDONE, "the source site keeps no local copies"}
                           : Step{Roster::DONE};
     }
-    const bool has_moved = placement.owner() == joiner_.name;
-    const Voice& owner = has_moved ? joiner_ : stayer_;
     if (!owner.objection.empty()) return wait(owner.objection);
     const admin::proto::LocalCopy& local = owner.copy->local_copy();
     if (is_filling()) {
+      if (roster_.is_unasked() && !leaver_.is_silent() && local.node() == leaver_.name &&
+          local.problem().empty()) {
+        return leaver_is_back();
+      }
       if (local.is_extra_current()) return fill_past("");
       return fill_past(local.extra_problem().empty() ? owner.name + " does not feed it yet"
                                                      : local.extra_problem());
     }
-    const Voice& partner = has_moved ? stayer_ : joiner_;
     if (!local.has_settled_voters()) return wait("its voters have yet to take the change");
     return go_to(Roster::DONE, partner.is_silent() ? "" : local.problem(), partner.is_silent());
   }
 
+  // Until then an owner feeds only one copy. So a joiner can take the place only of one that is
+  // away, and is filled as a member.
+  Step before_the_rejoin(const Voice& owner, const Voice& partner) const {
+    if (!roster_.is_unasked()) return wait("the other site has yet to rejoin");
+    if (is_filling() && !leaver_.is_silent()) return leaver_is_back();
+    if (!owner.objection.empty()) return wait(owner.objection);
+    if (owner.copy->phase() != ShardStatus::SERVING) return wait(owner.name + " does not serve it");
+    if (is_filling()) {
+      if (auto undone = undo_for_the_joiner()) return *undone;
+      return go_to(Roster::SWITCHED, joiner_.objection, false);
+    }
+    const admin::proto::LocalCopy& local = owner.copy->local_copy();
+    if (config_.source_copies > 1 && !local.has_settled_voters()) {
+      return wait("its voters have yet to take the change");
+    }
+    const bool is_fed = owner.copy->has_second_copy_lag_ns() || partner.is_silent();
+    return go_to(Roster::DONE, is_fed ? "" : "it is catching up", partner.is_silent());
+  }
+
+  Step leaver_is_back() const { return {Roster::UNDONE, leaver_.name + " is back"}; }
+
+  std::optional<Step> undo_for_the_joiner() const {
+    if (joiner_.copy->space_wanted_bytes() != 0 ||
+        code_named(joiner_.copy->problem_code()) == Code::kDiskFull) {
+      return Step{Roster::UNDONE, fmt::format("the disk of {} has no room for it", joiner_.name),
+                  true};
+    }
+    if (joiner_.copy->phase() == ShardStatus::STOPPED ||
+        (roster_.is_unasked() && joiner_.is_silent())) {
+      return Step{Roster::UNDONE, joiner_.objection, true};
+    }
+    return std::nullopt;
+  }
+
   Step filling_at_standby() const {
+    if (roster_.is_unasked() && leaver_.is_in_step) return leaver_is_back();
     if (!joiner_.is_in_step) return fill_past("it is catching up");
     for (const Voice* member : {&stayer_, &leaver_}) {
       if (member->copy->keeping().cuts_size() > joiner_.copy->keeping().cuts_size()) {
@@ -182,12 +221,7 @@ class Judge {
 
   // `backlog`: why the joiner lacks the present content, if it does.
   Step fill_past(const std::string& backlog) const {
-    if (joiner_.copy->space_wanted_bytes() != 0 ||
-        code_named(joiner_.copy->problem_code()) == Code::kDiskFull) {
-      return {Roster::UNDONE, fmt::format("the disk of {} has no room for it", joiner_.name), true};
-    }
-    if (joiner_.copy->phase() == ShardStatus::STOPPED)
-      return {Roster::UNDONE, joiner_.objection, true};
+    if (auto undone = undo_for_the_joiner()) return *undone;
     const std::array obstacles{
         joiner_.objection,
         backlog,
@@ -198,9 +232,10 @@ class Judge {
         leaver_.is_silent() || leaver_.copy->blocks().bad() != 0 ? "" : doubted_blocks(joiner_),
         leaver_in_use()};
     const auto first = std::ranges::find_if_not(obstacles, &std::string::empty);
-    // What a silent member has is not known.
+    // What a silent member has is not known. A rebuild has waited for its leaver already.
+    const bool is_given_up = roster_.is_unasked() && leaver_.is_silent();
     return go_to(Roster::SWITCHED, first == obstacles.end() ? "" : *first,
-                 !stayer_.objection.empty() || !leaver_.objection.empty());
+                 !stayer_.objection.empty() || (!leaver_.objection.empty() && !is_given_up));
   }
 
   std::string leaver_in_use() const {
@@ -299,8 +334,31 @@ std::vector<MoveProgress> moves_in(const config::Config& config, const std::stri
     for (const config::Volume& volume : shard.volumes) move.most_bytes += volume.size;
     move.waits_for = judge.step().reason;
     move.is_copying = judge.is_copying();
+    move.is_unasked = roster->is_unasked();
   }
   return moves;
+}
+
+std::vector<admin::proto::Absence> absences_in(const config::Config& config,
+                                               const std::string& site, const Answers& answers) {
+  std::vector<admin::proto::Absence> absences;
+  for (const auto& [node, answer] : answers.nodes) {
+    absences.insert(absences.end(), answer.absences().begin(), answer.absences().end());
+  }
+  if (config.failover.rebuild_after || answers.nodes.empty() ||
+      !group::keeps_two_copies(config, answers.highest, site)) {
+    return absences;
+  }
+  for (const auto& [node, why] : answers.silent) {
+    admin::proto::Absence absence;
+    absence.set_node(node);
+    absence.set_obstacle("failover.rebuild_after is \"never\"");
+    for (const auto& [name, shard] : config.shards) {
+      if (std::ranges::count(config.copies_of(shard, site), node) > 0) absence.add_shards(name);
+    }
+    if (!absence.shards().empty()) absences.push_back(std::move(absence));
+  }
+  return absences;
 }
 
 }  // namespace tidemark::status

@@ -6,6 +6,7 @@
 //   SWITCHED | nothing can rest on the leaver: no key names it   | the members hold all it offered
 //
 // A move is undone if the leaver has come to own the shard, or if the joiner has no room or stops.
+// A rebuild is also undone if the leaver is current again first, or if the joiner goes away.
 #pragma once
 
 #include "group/rosters.h"

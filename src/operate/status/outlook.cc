@@ -8,6 +8,7 @@
 #include <set>
 
 #include "config/quantity.h"
+#include "group/rebuilds.h"
 #include "status/problem_code.h"
 #include "status/versions.h"
 
@@ -46,9 +47,16 @@ void add_ailing_nodes(const Answers& answers, bool is_source, std::vector<std::s
 void add_exposures(const config::Config& config, const SiteStatus& status, const Answers& answers,
                    std::vector<std::string>& lines) {
   lines.insert(lines.end(), status.exposures.begin(), status.exposures.end());
-  if (const auto away = std::views::keys(answers.silent); !away.empty()) {
-    lines.push_back(name_a_few({away.begin(), away.end()}) + ": away already");
+  const bool heals = config.failover.rebuild_after &&
+                     group::keeps_two_copies(config, answers.highest, status.site);
+  std::vector<std::string> away;
+  for (const auto& [node, why] : answers.silent) {
+    if (!heals || !config.nodes.contains(node) ||
+        group::is_counted_on(config, status.epoch, node)) {
+      away.push_back(node);
+    }
   }
+  if (!away.empty()) lines.push_back(name_a_few(away) + ": away already");
   add_ailing_nodes(answers, status.role == wire::Role::kSource, lines);
   const std::size_t members = config.sites.at(status.site).etcd.size();
   const std::size_t silent = status.fitness.silent_etcd_members.value_or(0);
@@ -319,6 +327,7 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
   }
   outlook.shards = whereabouts_of(config, outlook.here, *outlook.seen.here.answers);
   outlook.moves = moves_in(config, site, *outlook.seen.here.answers);
+  outlook.absences = absences_in(config, site, *outlook.seen.here.answers);
   assess_service(config, outlook);
   doubt_last_word(outlook);
   assess_survival(config, outlook);

@@ -39,6 +39,7 @@ struct Outlook {
   std::optional<std::vector<std::string>> down_after_a_loss;
 
   std::vector<MoveProgress> moves;  // Of copies in this site.
+  std::vector<admin::proto::Absence> absences;
 
   // At a source.
   std::map<std::string, Whereabouts> shards;

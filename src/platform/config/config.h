@@ -70,6 +70,8 @@ struct Seats {
   std::string extra;
   std::string stayer;
   std::vector<std::string> former;  // The members before, once `extra` is one of those.
+  bool is_unasked = false;          // That move rebuilds the copy of a node that was away.
+  std::string third;                // The third voter, if the order of nodes does not say.
 
   bool operator==(const Seats&) const = default;
 };
@@ -109,6 +111,10 @@ struct Failover {
   // A shard is handed to its local copy this long after its node's last sign of life. None: only by
   // order.
   std::optional<Nanos> move_after = 5s;
+  // The copies of a node that has been away this long are rebuilt on others, so the next loss finds
+  // the group protected. None, so that an upgrade moves no copy. Set it if the other hosts have the
+  // room, as `init` does. See journal/decisions/healing.md.
+  std::optional<Nanos> rebuild_after;
 };
 
 // Empty ones if it has none there.

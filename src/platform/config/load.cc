@@ -96,11 +96,14 @@ void read_history(const Field& table, History& history) {
 }
 
 void read_failover(const Field& table, Failover& failover) {
-  table.allow_only({"start_unconfirmed", "move_after"});
+  table.allow_only({"start_unconfirmed", "move_after", "rebuild_after"});
   if (const Field field = table["start_unconfirmed"]) failover.start_unconfirmed = field.boolean();
   if (const Field field = table["move_after"]) {
     failover.move_after.reset();
     if (field.text() != "never") failover.move_after = field.duration("1 s", "24 h");
+  }
+  if (const Field field = table["rebuild_after"]; field && field.text() != "never") {
+    failover.rebuild_after = field.duration("1 s", "30 d");
   }
 }
 

@@ -95,13 +95,22 @@ void read_keys(env::Etcd& etcd, Callback<Result<Keys>> done) {
       std::move(done));
 }
 
+// Before a rejoin, a rebuild takes a copy's seat before its successor has an image.
+config::Config with_replaced_copies(config::Config config, const std::string& site) {
+  for (auto& [name, shard] : config.shards) {
+    const config::Seats& seats = config::seats_of(shard, site);
+    if (seats.is_unasked && !seats.former.empty()) shard.seats[site].members.push_back(seats.extra);
+  }
+  return config;
+}
+
 }  // namespace
 
 Inquiry::Inquiry(env::Env env, const config::Config& config, const std::string& site,
                  Callback<Result<Facts>> done)
     : source_(env, config, site, 0ns),
       standby_(env, config, config.other_site(site), 0ns),
-      copies_(env, config, {config.other_site(site), site}) {
+      copies_(env, with_replaced_copies(config, site), {config.other_site(site), site}) {
   for (const auto& [name, shard] : config.shards) {
     facts_.try_emplace(name);
     for (const std::string& node : config.copies_of(shard, site)) {
@@ -158,6 +167,10 @@ void Inquiry::note_copies(const config::Config& config, const std::string& site)
   for (std::size_t i = 0; const history::Line* line : copies_.all()) {
     const auto& answer = described_[i++];
     ShardFacts& shard = facts_.at(line->shard());
+    if (config::seats_of(config.shards.at(line->shard()), site).extra == line->node() &&
+        !shard.standing.feeds_second_copies()) {
+      continue;
+    }
     const std::uint64_t epoch = shard.node.empty() ? sites_epoch : shard.standing.epoch();
     const bool is_local = config.nodes.at(line->node()).site == site;
     const bool is_owner = line->node() == shard.node;

@@ -109,8 +109,8 @@ void Primary::describe_handover(admin::proto::ShardStatus& status) const {
   if (!frontend_) return;
   describe_move(*status.mutable_local_copy());
   status.mutable_local_copy()->set_obstacle(obstacle_to_handover());
-  std::string why =
-      takeover::why_handovers_rest(wire::last_move(terms_.epoch, terms_.shard), env_.clock.wall());
+  std::string why = takeover::why_handovers_rest(wire::last_move(terms_.epoch, terms_.shard), heir_,
+                                                 env_.clock.wall());
   if (why.empty()) why = guard_->obstacle_after_a_loss();
   if (site_->interim().awaits_rejoin() && sender_) {
     if (why.empty() && !can_heir_do_without_standby()) why = "its third voter has not rejoined";

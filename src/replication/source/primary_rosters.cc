@@ -37,9 +37,6 @@ std::optional<Lsn> Primary::local_copies_need() const {
 }
 
 void Primary::describe_move(admin::proto::LocalCopy& status) const {
-  if (config::seats_of(site_->config().shards.at(terms_.shard), site_->node().site).extra.empty()) {
-    return;
-  }
   status.set_has_settled_voters(guard_->has_settled_voters());
   if (!extra_feed_) return;
   std::string problem = extra_feed_->why_not_current();

@@ -213,6 +213,12 @@ void SourceSite::follow_config() {
   station_.set_group(group_of(config_, node_.site, epoch_, interim_, keeper()));
 }
 
+void SourceSite::follow_rosters() {
+  confirmation_.follow_config();
+  interim_.follow_config();
+  station_.set_seats(group_of(config_, node_.site, epoch_, interim_, keeper()));
+}
+
 void SourceSite::start_pacer() {
   pacer_.reset();
   const auto nodes = config_.nodes_of(node_.site);

@@ -34,6 +34,7 @@ class SourceSite {
   void set_leader(const std::string& leader);
   // Call when the config has changed.
   void follow_config();
+  void follow_rosters();  // Instead, if only seats have changed.
   void describe(admin::proto::NodeStatus& status) const;
 
   const config::Config& config() const { return config_; }

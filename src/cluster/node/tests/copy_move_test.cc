@@ -475,8 +475,17 @@ TEST(CopyMove, ASwitchoverBesideAReloadOfRacksLeavesEveryShardServed) {
 }
 
 TEST(CopyMove, SixHostsAreReplacedByThreeInBothSites) {
-  Rig rig(1, {.east_nodes = 6, .west_nodes = 6, .shards = 6, .source_copies = 2});
+  Rig rig(
+      1,
+      {.east_nodes = 6, .west_nodes = 6, .shards = 6, .source_copies = 2, .history_window = 10min});
   ASSERT_OK(rig.start());
+  rig.run_for(3s);
+  {
+    inspect::SiteSnapshots snapshots(rig.console("west").env(), rig.config(), "west");
+    ASSERT_OK(rig.desk().await<Result<history::SnapshotStatus>>(
+        [&](const auto& done) { snapshots.create({.name = "kept"}, done); }));
+  }
+  const Nanos first_point = rig.world().now() - Nanos{rig.history_on("west-0").reach_ns()};
   config::Config file = rig.config();
   const config::Config old = file;
   for (const auto& [site, unused] : old.sites) {
@@ -516,6 +525,14 @@ TEST(CopyMove, SixHostsAreReplacedByThreeInBothSites) {
     }
   }
   EXPECT_OK(rig.settle());
+  for (const char* node : {"west-a", "west-b", "west-c"}) {
+    const admin::proto::NodeStatus status = rig.hosts().node(node)->status({});
+    for (const admin::proto::ShardStatus& copy : status.shards()) {
+      EXPECT_EQ(copy.history().snapshots_size(), 1);
+      EXPECT_LE(rig.world().now() - Nanos{copy.history().reach_ns()},
+                first_point + rig.config().history.interval);
+    }
+  }
   EXPECT_OK(rig.switch_over("west"));
 }
 
