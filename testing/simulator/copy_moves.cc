@@ -43,22 +43,7 @@ Result<admin::MovePlan> draw_plan(Mayhem& m, admin::Desk& desk, const std::strin
   return admin::plan_move(desk, site, wish);
 }
 
-}  // namespace
-
-void fit_for_copy_moves(Shape& shape, fake::Random& random) {
-  shape.standby_copies = 2;
-  shape.west_nodes = std::max(shape.west_nodes, random.one_of({3, 3, 4}));
-  if (random.chance(0.5)) shape.source_copies = 2;
-  if (shape.source_copies == 2)
-    shape.east_nodes = std::max(shape.east_nodes, random.one_of({3, 4}));
-}
-
-void move_a_copy(Mayhem& m) {
-  if (m.is_rebuilding || m.copy_moves > 1) return;
-  const config::Config& config = m.cluster.config();
-  const std::string site = config.source_copies > 1 ? m.any_site() : m.cluster.standby();
-  const std::string shard = m.random.pick(config.shards).first;
-  lie_in_wait(m, shard, site);
+void begin_move(Mayhem& m, const std::string& shard, const std::string& site) {
   ++m.copy_moves;
   m.chores.begin([&m, shard, site](Chore& chore) {
     const config::Config held = m.cluster.hosts().held_config(site);
@@ -77,6 +62,29 @@ void move_a_copy(Mayhem& m) {
     });
     --m.copy_moves;
   });
+}
+
+}  // namespace
+
+void fit_for_copy_moves(Shape& shape, fake::Random& random) {
+  shape.standby_copies = 2;
+  shape.west_nodes = std::max(shape.west_nodes, random.one_of({3, 3, 4}));
+  if (random.chance(0.5)) shape.source_copies = 2;
+  if (shape.source_copies == 2)
+    shape.east_nodes = std::max(shape.east_nodes, random.one_of({3, 4}));
+}
+
+void move_a_copy(Mayhem& m) {
+  if (m.is_rebuilding || m.copy_moves > 1) return;
+  const config::Config& config = m.cluster.config();
+  const std::string site = config.source_copies > 1 ? m.any_site() : m.cluster.standby();
+  const std::string shard = m.random.pick(config.shards).first;
+  lie_in_wait(m, shard, site);
+  begin_move(m, shard, site);
+}
+
+void move_a_copy_unharmed(Mayhem& m, const std::string& site) {
+  begin_move(m, m.random.pick(m.cluster.config().shards).first, site);
 }
 
 bool is_any_copy_moving(const config::Config& config) {

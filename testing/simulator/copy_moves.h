@@ -11,6 +11,7 @@ inline constexpr std::string_view kCopyMoves =
 void fit_for_copy_moves(Shape& shape, fake::Random& random);
 void move_a_copy(Mayhem& m);
 inline constexpr Strike kMoveACopy{"move-a-copy", 1, move_a_copy};
+void move_a_copy_unharmed(Mayhem& m, const std::string& site);  // No fault is aimed at it.
 
 bool is_any_copy_moving(const config::Config& config);
 // Once the faults have healed, every move must end with no command.

@@ -61,6 +61,51 @@ Callback<> cut_off(Mayhem& m, const std::string& node) {
   };
 }
 
+// It can answer none of these, and they fill its journals.
+void flood(Mayhem& m, const std::string& node) {
+  for (const auto& [name, part] : m.cluster.hosts().parts()) {
+    if (placement_of(m, part.shard).owner() != node) continue;
+    Client& client = m.cluster.traffic().client(m.cluster.source(), name);
+    const std::size_t volume = client.part().volumes.size() - 1;
+    const std::uint64_t blocks = client.part().volumes[volume].size / store::kBlockBytes;
+    const std::uint64_t length = std::min<std::uint64_t>(blocks, 16) * store::kBlockBytes;
+    for (std::uint64_t sent = 0; length > 0 && sent < m.cluster.config().journal_size;
+         sent += length) {
+      const std::uint64_t first = m.random.below(blocks - length / store::kBlockBytes + 1);
+      client.write({volume, first * store::kBlockBytes, length}, false);
+    }
+  }
+}
+
+// It keeps one node of the standby, which the rest of its site often loses. So its shards' copies
+// may each have another sender.
+Callback<> cut_off_but_from_the_standby(Mayhem& m, const std::string& node) {
+  const std::string site = m.cluster.source();
+  const std::string kept = m.any_node(m.cluster.standby());
+  const bool keeps_all = m.random.chance(0.3);
+  const bool has_it_to_itself = m.random.chance(0.6);
+  m.say(fmt::format("{} is cut off from its site, but reaches {}{}", node,
+                    keeps_all ? "the standby and " : "", kept));
+  std::vector<std::pair<std::string, std::string>> cuts;
+  for (const auto& [name, other] : m.cluster.config().nodes) {
+    if (name == node || name == kept) continue;
+    if (other.site == site || !keeps_all) cuts.emplace_back(node, name);
+    if (other.site == site && has_it_to_itself) cuts.emplace_back(name, kept);
+  }
+  fake::Network& network = m.cluster.network();
+  for (const auto& [one, other] : cuts) {
+    network.partition(one, other);
+    if (m.cluster.machine(other).site() != site) network.reset(one, other);
+  }
+  fake::EtcdFaults& etcd = m.cluster.world().etcd(site).faults();
+  etcd.unreachable_from.insert(node);
+  m.later(m.random.one_of<Nanos>({0s, 0s, 1500ms}), [&m, node] { flood(m, node); });
+  return [&network, &etcd, node, cuts] {
+    etcd.unreachable_from.erase(node);
+    for (const auto& [one, other] : cuts) network.heal(one, other);
+  };
+}
+
 Callback<> hang_and_wake_cut_off(Mayhem& m, const std::string& node) {
   return [wake = hang(m, node), connect = cut_off(m, node)]() mutable {
     wake();
@@ -127,7 +172,9 @@ Callback<> hamper_link(Mayhem& m) {
 
 void lose_host(Mayhem& m) {
   if (std::exchange(m.has_lost_host, true) && m.random.chance(0.85)) return;
-  const Loss loss = m.random.one_of({die, die, hang, cut_off, hang_and_wake_cut_off, hang_disk});
+  const Loss loss =
+      m.random.one_of({die, die, hang, cut_off, cut_off_but_from_the_standby,
+                       cut_off_but_from_the_standby, hang_and_wake_cut_off, hang_disk});
   Callback<> bring_back = lose(m, any_owner(m), loss);
   m.undo(m.random.between(3s, 12s), [&m, bring_back = std::move(bring_back)]() mutable {
     m.has_lost_host = false;
@@ -245,29 +292,37 @@ void roll_etcd_back_to(Mayhem& m, const std::string& site, const fake::Etcd::Sna
   etcd.roll_back(old);
 }
 
+Nanos draw_move_after(fake::Random& random) {
+  return random.chance(0.25) ? 1s : config::Config{}.failover.move_after.value();
+}
+
 void fit_for_moves(Shape& shape, fake::Random& random) {
   shape.source_copies = shape.standby_copies = 2;
   shape.east_nodes = random.one_of({2, 3, 3, 3, 4});
   if (random.chance(0.8)) shape.mirrors = config::Mirrors::kOn;
   shape.is_split = random.chance(0.5);
-  shape.move_after = random.one_of({1s, 1s, 1s, 5s});
+  shape.move_after = draw_move_after(random);
 }
 
 std::span<const Strike> all_moves() { return kStrikes; }
 
-Status survive_a_lost_host(Mayhem& m) {
+Status survive_a_lost_host(Mayhem& m, Callback<> once_healthy) {
   Cluster& cluster = m.cluster;
   if (!uses_mirrors(cluster.config(), cluster.source())) return {};
   const bool has_a_third = cluster.config().nodes_of(cluster.source()).size() > 2;
   if (!m.handover.is_done() && !has_a_third) return {};
   TRY(m.handover.is_done() ? await_health(cluster) : await_heirs(m));
+  once_healthy();
   Callback<> mend_link = [] {};
   if (has_a_third && m.handover.is_done() && m.random.chance(0.6)) {
     mend_link = hamper_link(m);
     cluster.run_for(m.random.between(0s, 4s));
   }
   const std::string node = any_owner(m);
-  Callback<> bring_back = lose(m, node, m.random.one_of({die, hang, hang_and_wake_cut_off}));
+  // Without a third node, a handover needs the standby.
+  const Loss parting = has_a_third ? cut_off_but_from_the_standby : die;
+  Callback<> bring_back =
+      lose(m, node, m.random.one_of({die, hang, hang_and_wake_cut_off, parting}));
   auto is_served = [&](const auto& part) {
     return cluster.traffic().client(cluster.source(), part.first).is_ready();
   };
@@ -318,6 +373,10 @@ void move_back_and_forth(Mayhem& m) {
     m.strike(m.random.pick(kStrikes));
     m.cluster.run_for(m.random.between(500ms, 2s));
   }
+}
+
+void cut_an_owner_off(Mayhem& m) {
+  m.undo(m.random.between(1s, 9s), cut_off_but_from_the_standby(m, any_owner(m)));
 }
 
 void ambush(Mayhem& m, const std::string& node) {

@@ -9,10 +9,11 @@ namespace tidemark::simulator {
 inline constexpr std::string_view kMoves = "moves";  // As a kind that a run is made to use.
 inline constexpr std::string_view kFailoverFirst = "failover-first";
 
+Nanos draw_move_after(fake::Random& random);  // Mostly the default, and never longer.
 void fit_for_moves(Shape& shape, fake::Random& random);
 std::span<const Strike> all_moves();
 // A host of a healthy group is lost, nobody acts, and its shards must be served again in time.
-Status survive_a_lost_host(Mayhem& m);
+Status survive_a_lost_host(Mayhem& m, Callback<> once_healthy = [] {});
 // The standby is promoted, and nobody rejoins the other site.
 Status fail_over(Mayhem& m);
 // One handover at the promoted site. Without `with_faults` the group is healthy again after it.
@@ -28,6 +29,8 @@ void roll_etcd_back_to(Mayhem& m, const std::string& site, const fake::Etcd::Sna
 // Some handovers in a row, each once the last has settled.
 void move_back_and_forth(Mayhem& m);
 
+// A strike: an owner loses its site but not the standby, and is sent more than its journal holds.
+void cut_an_owner_off(Mayhem& m);
 // It dies, hangs or is cut off, for a while.
 void ambush(Mayhem& m, const std::string& node);
 

@@ -28,6 +28,8 @@ Shape draw_shape(fake::Random& random) {
               .has_racks = fake::Random(random).chance(0.3)};
   if (fake::Random(fake::Random(random).next() + 1).chance(0.4))
     shape.source_copies = shape.standby_copies;
+  if (fake::Random(fake::Random(random).next() + 3).chance(0.9))
+    shape.move_after = config::Config{}.failover.move_after;
   return shape;
 }
 

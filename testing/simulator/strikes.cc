@@ -431,6 +431,7 @@ constexpr auto kStrikes = std::to_array<Strike>({
     {"read-stale-from-etcd", 2, read_stale_from_etcd},
     {"roll-back-standby-etcd", 2, roll_back_standby_etcd},
     {"burst", 4, burst},
+    {"cut-an-owner-off", 3, cut_an_owner_off},
     {"change-load", 1, change_load},
     {"promote", 2, promote},
     {"switch-over", 2, switch_over},

@@ -72,6 +72,13 @@ mirror::proto::HeirTerms next_heir_terms(mirror::proto::HeirTerms wanted,
   return wanted;
 }
 
+// The copy that stays has the layout, and passes it on to the new one.
+bool has_only_moved_a_copy(const Guard::Options& before, const Guard::Options& now) {
+  return before.layout == now.layout &&
+         std::ranges::find_first_of(before.standby_nodes, now.standby_nodes) !=
+             before.standby_nodes.end();
+}
+
 // How long `holds` has been true, which `since` remembers.
 Nanos lasted(std::optional<Nanos>& since, bool holds, Nanos now) {
   since = holds ? since.value_or(now) : std::optional<Nanos>();
@@ -163,7 +170,7 @@ bool Guard::mirrors_before_unsealing() const {
 }
 
 void Guard::set_options(Options options) {
-  if (options.terms != options_.terms) {
+  if (options.terms != options_.terms && !has_only_moved_a_copy(options_, options)) {
     trail_.reset();
     terms_since_ = store_.head();
   }
@@ -511,6 +518,7 @@ bool Guard::is_key_outdated() const {
   if (has_title_ && lacks_its_first_key(key_.value(), options_)) return true;
   if (key_.value().won().SerializeAsString() != won_.SerializeAsString()) return true;
   if (registered_.empty()) return false;
+  if (trail_ && key_.value().trail().terms() != options_.terms) return true;
   const auto wanted =
       next_heir_terms(events_.heir_terms(), key_.value(), has_title_ && has_lease(false));
   return key_.entry().revision == doubted_at_ ||
@@ -646,7 +654,10 @@ void Guard::write(mirror::ShardKey::State state, mirror::Links links, Lsn end) {
   has_named_an_heir_ |= names_an_heir(next);
   next.set_end(std::to_underlying(end));
   for (const auto& link : links) *next.add_tails() = link->name();
-  if (trail_) *next.mutable_trail() = trail_->for_key(store_);
+  if (trail_) {
+    *next.mutable_trail() = trail_->for_key(store_);
+    next.mutable_trail()->set_terms(options_.terms);
+  }
   if (std::ranges::count(in_doubt_, links) == 0) in_doubt_.push_back(std::move(links));
 
   is_busy_ = true;

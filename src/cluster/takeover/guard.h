@@ -31,6 +31,9 @@ class Guard {
     notes::Poll::Question poll;
     wire::Owner owner;
     std::string folder;  // The store's.
+    // What `terms` are made of.
+    std::uint64_t layout = 0;
+    std::vector<std::string> standby_nodes;
   };
   // None may destroy the guard.
   struct Events {

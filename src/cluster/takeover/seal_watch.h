@@ -29,6 +29,7 @@ class SealWatch {
   SealWatch(env::Env env, cut::Cuts& cuts, Options options, Events events);
 
   void raise_number(std::uint64_t number) { gate_->raise_number(number); }
+  void set_peers(const std::vector<std::string>& peers) { peers_.aim_at(peers); }
   // Why it passes on no cuts. Empty if it does.
   std::string obstacle() const;
   bool is_trusted() const { return verdict() == notes::Verdict::kServe; }

@@ -6,14 +6,18 @@ namespace tidemark::takeover {
 namespace {
 constexpr Nanos kStandbysTurn =
     2s;  // To object to the seal, and to spare the heir all catching up.
+
+bool has_rejoined(const StandIn::Shard& shard) {
+  return shard.standby_nodes != std::vector{shard.local_copy};
 }
+
+}  // namespace
 
 StandIn::StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const Shard& shard,
                  const mirror::KeyState& seal, Callback<> on_end)
     : clock_(env.clock),
-      local_copy_(shard.local_copy),
-      has_rejoined_(shard.standby_nodes != std::vector{shard.local_copy}),
-      volumes_(shard.terms.volumes),
+      shard_(shard),
+      has_rejoined_(has_rejoined(shard)),
       end_(Lsn{seal.shard_key.end()}),
       watch_(
           env, cuts, {shard.terms.shard, seal, shard.peers},
@@ -23,12 +27,27 @@ StandIn::StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const
           env, shard.terms, seal.shard_key,
           {"the standby", shard.standby_nodes, shard.peers, has_rejoined_ ? &pacing : nullptr},
           [this](std::uint64_t number) { watch_.raise_number(number); }) {
-  if (local_copy_.empty() || !has_rejoined_ || !rule_holds("bring-the-local-copy-to-the-seal")) {
+  if (shard.local_copy.empty() || !has_rejoined_ ||
+      !rule_holds("bring-the-local-copy-to-the-seal")) {
     return;
   }
   to_local_copy_.emplace(env, shard.terms, seal.shard_key,
                          TailShipper::Route{shard.local_copy, {shard.local_copy}},
                          [](std::uint64_t) {});
+}
+
+bool StandIn::follow(const Shard& shard) {
+  if (shard.terms.volumes != shard_.terms.volumes || shard.terms.kin != shard_.terms.kin ||
+      shard.local_copy != shard_.local_copy || has_rejoined(shard) != has_rejoined_) {
+    return false;
+  }
+  if (shard.standby_nodes != shard_.standby_nodes) to_standby_.aim_at(shard.standby_nodes);
+  if (shard.peers != shard_.peers) {
+    to_standby_.set_carriers(shard.peers);
+    watch_.set_peers(shard.peers);
+  }
+  shard_ = shard;
+  return true;
 }
 
 std::string StandIn::obstacle() const {
@@ -64,12 +83,12 @@ Estate StandIn::estate() const {
   const ship::SenderStatus standby = status();
   const bool is_hopeless = !has_rejoined_ || !standby.problem.empty() ||
                            !to_standby_.obstacle().empty() || standby.newest;
-  return {local_copy_,
+  return {shard_.local_copy,
           doubt,
           why_standby_lacks_the_seal(),
           why_local_copy_is_not_current(),
-          watch_.peers().readiness_of(local_copy_),
-          volumes_,
+          watch_.peers().readiness_of(shard_.local_copy),
+          shard_.terms.volumes,
           to_standby_.is_past_the_seal(),
           !is_hopeless && clock_.steady() - began_at_ < kStandbysTurn,
           has_rejoined_};

@@ -25,6 +25,9 @@ class StandIn {
   StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const Shard& shard,
           const mirror::KeyState& seal, Callback<> on_end);
 
+  // Turns to the shard's present copies and peers. False if more has changed, and it must go.
+  bool follow(const Shard& shard);
+
   ship::SenderStatus status() const { return to_standby_.status(); }
   // Why the recovery point cannot advance until the shard's node is back. Empty if it can.
   std::string obstacle() const;
@@ -38,9 +41,8 @@ class StandIn {
 
   const env::Clock& clock_;
   Nanos began_at_ = clock_.steady();
-  std::string local_copy_;
+  Shard shard_;
   bool has_rejoined_ = true;  // Or else the local copy is the standby.
-  ship::VolumeSizes volumes_;
   Lsn end_;
   SealWatch watch_;
   TailShipper to_standby_;

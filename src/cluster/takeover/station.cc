@@ -48,29 +48,10 @@ void Station::set_leader(const std::string& leader) {
 }
 
 void Station::set_group(Group group) {
-  const bool leads = std::exchange(takeover_leader_, nullptr) != nullptr;
   group_ = std::move(group);
   end_successions();
   keeper_.set_site_nodes(group_.site_nodes);
-  if (leads) set_leader(node_);
-}
-
-void Station::set_owners(Group group) {
-  group_ = std::move(group);
-  end_successions();
-  if (takeover_leader_) takeover_leader_->on_owners();
-}
-
-void Station::set_seats(Group group) {
-  auto nodes_of = [](const StandIn::Shard& shard) {
-    return std::tie(shard.standby_nodes, shard.peers, shard.local_copy, shard.extra_copy);
-  };
-  for (const auto& [name, shard] : group.shards) {
-    if (takeover_leader_ && nodes_of(shard) != nodes_of(group_.shards.at(name))) {
-      takeover_leader_->on_seats(name);
-    }
-  }
-  group_ = std::move(group);
+  if (takeover_leader_) takeover_leader_->on_group();
 }
 
 // Only an heir that has been decided writes its key.

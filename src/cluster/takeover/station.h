@@ -32,11 +32,7 @@ class Station {
   void take_operators_word();  // That no other node or site serves in its place.
   bool has_operators_word() const { return env_.clock.steady() < trusted_until_; }  // Of late.
   bool has_word_for_etcd() const { return env_.clock.steady() < etcd_trusted_until_; }
-  // Of the same epoch. A takeover leader begins anew, as at a new leader.
-  void set_group(Group group);
-  // The same if nothing but these differs. The takeover leader goes on, and so do its clocks.
-  void set_owners(Group group);
-  void set_seats(Group group);
+  void set_group(Group group);  // Of the same epoch.
   TakeoverLeader* takeover_leader() const {
     return takeover_leader_.get();
   }  // Null, except at the leader.

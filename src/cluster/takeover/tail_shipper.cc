@@ -1,5 +1,7 @@
 #include "takeover/tail_shipper.h"
 
+#include <algorithm>
+
 #include "base/rules.h"
 #include "ship/batch.h"
 #include "ship/voucher.h"
@@ -46,6 +48,13 @@ TailShipper::TailShipper(env::Env env, const ship::Terms& terms, mirror::ShardKe
   }
   line_.set_carriers(std::move(route.carriers));
   line_.aim_at(std::move(route.nodes));
+}
+
+void TailShipper::aim_at(std::vector<std::string> nodes) {
+  const auto in_use = std::ranges::find(nodes, line_.node());
+  if (in_use == nodes.end()) sent_.reset();
+  std::ranges::rotate(nodes, in_use);
+  line_.aim_at(std::move(nodes));
 }
 
 void TailShipper::add_cuts(const std::vector<cut::CompleteCut>& cuts) {

@@ -25,6 +25,8 @@ class TailShipper {
   TailShipper(env::Env env, const ship::Terms& terms, mirror::ShardKey seal, Route route,
               Callback<std::uint64_t> on_number);
 
+  void aim_at(std::vector<std::string> nodes);  // These two replace those of its route.
+  void set_carriers(std::vector<std::string> nodes) { line_.set_carriers(std::move(nodes)); }
   void add_cuts(const std::vector<cut::CompleteCut>& cuts);
   ship::SenderStatus status() const;
   // Why the copy cannot reach the seal until the shard's node is back. Empty if it can.

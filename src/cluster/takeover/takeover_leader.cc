@@ -51,9 +51,8 @@ TakeoverLeader::TakeoverLeader(env::Env env, cut::Cuts& cuts, bandwidth::Client&
                   reports_.erase(caller);
                   gather_reports(false);
                 }}) {
-  for (const auto& [shard, configured] : group.shards) cases_[shard];
   own_at_ = env_.clock.steady();
-  gather_reports(false);
+  on_group();
 }
 
 // Most reports bring only a new serial, which needs no pass over every shard.
@@ -116,19 +115,24 @@ const wire::Owner& TakeoverLeader::owner_of(const std::string& shard) const {
   return wire::last_move(group_.shards.at(shard).terms.epoch, shard);
 }
 
-void TakeoverLeader::on_owners() {
-  for (auto& [shard, state] : cases_) {
-    const bool is_same = wire::same(state.key.shard_key.owner(), owner_of(shard));
-    if (is_same != state.is_undecided) continue;
-    state.collector.reset();
-    state.stand_in.reset();
+void TakeoverLeader::on_group() {
+  std::erase_if(cases_, [this](const auto& entry) { return !group_.shards.contains(entry.first); });
+  for (auto heard = reports_.begin(); heard != reports_.end();) {
+    const wire::CallerId caller = (heard++)->first;
+    if (group_.site_nodes.contains(callers_.peer(caller).name)) continue;
+    callers_.drop(reports_.extract(caller).key());
   }
-  look_soon();
-}
-
-void TakeoverLeader::on_seats(const std::string& shard) {
-  cases_.at(shard).stand_in.reset();
-  look_soon();
+  for (const auto& [shard, configured] : group_.shards) {
+    Case& state = cases_[shard];
+    const mirror::ShardKey& key = state.key.shard_key;
+    const bool has_other_owner = wire::same(key.owner(), owner_of(shard)) == state.is_undecided;
+    if (has_other_owner) state.collector.reset();
+    if (has_other_owner ||
+        (state.stand_in && !state.stand_in->follow(as_sealed(configured, key)))) {
+      state.stand_in.reset();
+    }
+  }
+  gather_reports(false);
 }
 
 void TakeoverLeader::look_soon() {
@@ -186,7 +190,7 @@ void TakeoverLeader::on_keys(std::map<std::string, env::Entry> entries) {
 void TakeoverLeader::act(const std::string& shard, Case& absent) {
   mirror::ShardKey shard_key = absent.key.shard_key;
   if (shard_key.epoch() != group_.epoch || shard_key.is_void()) return;
-  // A later owner has other peers, and on_owners() follows. An earlier one's value is stale.
+  // A later owner has other peers, and on_group() follows. An earlier one's value is stale.
   // The cuts must not wait for a vote that takes long.
   const bool is_undecided = shard_key.state() == mirror::ShardKey::HANDING_OVER &&
                             wire::is_later(shard_key.owner(), owner_of(shard)) &&
@@ -229,7 +233,7 @@ void TakeoverLeader::check_config(const std::string& shard, Case& absent) {
     absent.config_suits = seal;
     if (absent.absent_since) act(shard, absent);
   };
-  group::check_needed_config(env_.etcd, shard, group_.config, lifetime_.guard(on_checked));
+  group::check_needed_config(env_.etcd, shard, group_.config, absent.lifetime.guard(on_checked));
 }
 
 void TakeoverLeader::seal_if_fenced(const std::string& shard, Case& absent) {
@@ -251,7 +255,7 @@ void TakeoverLeader::write(const std::string& shard, Case& absent, mirror::Shard
   next.set_serial(absent.highest_serial + 1);
   env_.etcd.compare_and_swap(mirror::key_of(shard), absent.key.entry.revision,
                              next.SerializeAsString(),
-                             lifetime_.guard([this, &absent](const auto&) {
+                             absent.lifetime.guard([this, &absent](const auto&) {
                                absent.is_writing = false;
                                look_soon();
                              }));

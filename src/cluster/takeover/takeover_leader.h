@@ -48,8 +48,8 @@ class TakeoverLeader {
 
   // Call when `own` has changed. No shard that it names has a stand-in when this returns.
   void on_reports();
-  void on_owners();                         // Call when the group has changed in nothing but those.
-  void on_seats(const std::string& shard);  // Its copies or peers are on other nodes.
+  // Call when the group has changed. What it has waited for, and stood in for, still counts.
+  void on_group();
   std::vector<AbsentShard> absent_shards() const;
   std::optional<Prospect> prospect_of(const std::string& shard) const;  // If it is absent.
   void order_handover(const std::string& shard);  // At its present seal, or not at all.
@@ -69,6 +69,7 @@ class TakeoverLeader {
     std::string config_problem;
     std::unique_ptr<mirror::Collector> collector;
     std::unique_ptr<StandIn> stand_in;
+    Lifetime lifetime;  // A reload may remove the shard.
   };
 
   struct Heard {

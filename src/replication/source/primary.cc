@@ -216,18 +216,20 @@ takeover::Guard::Options Primary::guard_options() const {
       });
   std::vector<std::string> keepers = placement_of(*site_, terms_).neighbours();
   keepers.push_back(node.name);  // As mirror/neighbours.cc expects.
-  return {
-      .neighbours = {terms_.shard, std::move(keepers), config.mirrors, terms_.secret},
-      .epoch = terms_.epoch.number(),
-      .terms = mirror::sum_of(terms_, site_->interim().standby_of(config.shards.at(terms_.shard))),
-      .tail_bytes =
-          kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
-      .read_interval = etcd_interval(config, 1s),
-      .poll = {terms_.shard, terms_.epoch,
-               heir_.empty() ? std::vector<std::string>{}
-                             : std::vector{node.name, heir_, third_voter_}},
-      .owner = wire::last_move(terms_.epoch, terms_.shard),
-      .folder = folder_};
+  const auto standby_nodes = site_->interim().standby_of(config.shards.at(terms_.shard));
+  return {.neighbours = {terms_.shard, std::move(keepers), config.mirrors, terms_.secret},
+          .epoch = terms_.epoch.number(),
+          .terms = mirror::sum_of(terms_, standby_nodes),
+          .tail_bytes =
+              kTailJournalsPerNode * config.journal_size / std::max<std::uint64_t>(shards_here, 1),
+          .read_interval = etcd_interval(config, 1s),
+          .poll = {terms_.shard, terms_.epoch,
+                   heir_.empty() ? std::vector<std::string>{}
+                                 : std::vector{node.name, heir_, third_voter_}},
+          .owner = wire::last_move(terms_.epoch, terms_.shard),
+          .folder = folder_,
+          .layout = mirror::sum_of(terms_, {}),
+          .standby_nodes = standby_nodes};
 }
 
 cut::GateEvents Primary::gate_events() {

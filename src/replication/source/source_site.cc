@@ -196,11 +196,9 @@ void SourceSite::follow(const wire::SiteRecord& record) {
     pacing_.set_group(config_.shards.size(), cap_of(config_, interim_));
     if (pacer_) start_pacer();
   }
-  if (has_rejoin_ended) {
-    cuts_->retune(cut_options());
+  if (has_rejoin_ended) cuts_->retune(cut_options());
+  if (has_rejoin_ended || has_moved) {
     station_.set_group(group_of(config_, node_.site, epoch_, interim_, keeper()));
-  } else if (has_moved) {
-    station_.set_owners(group_of(config_, node_.site, epoch_, interim_, keeper()));
   }
 }
 
@@ -216,7 +214,7 @@ void SourceSite::follow_config() {
 void SourceSite::follow_rosters() {
   confirmation_.follow_config();
   interim_.follow_config();
-  station_.set_seats(group_of(config_, node_.site, epoch_, interim_, keeper()));
+  station_.set_group(group_of(config_, node_.site, epoch_, interim_, keeper()));
 }
 
 void SourceSite::start_pacer() {

@@ -17,7 +17,7 @@ HandoverRig::HandoverRig(std::uint64_t seed, config::Config config)
 
 Status HandoverRig::start(simulator::Load load) {
   TRY(Cluster::start(load));
-  run_for(2s);  // The group stores its first config, at which a leader begins its stand-ins anew.
+  run_for(2s);  // The group stores its first config.
   return await_movable();
 }
 

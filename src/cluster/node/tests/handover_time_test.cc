@@ -1,4 +1,5 @@
 // How soon a lost host's shard is served again, and what is too short a silence for that.
+#include "admin/move.h"
 #include "node/tests/handover_rig.h"
 
 namespace tidemark::node {
@@ -57,6 +58,47 @@ TEST(HandoverTime, IsUnderSixSecondsHoweverAHostGoes) {
       EXPECT_LT((rig.world().now() - lost_at) / 1ms, leads ? 6000 : 5400);
     }
   }
+}
+
+constexpr simulator::Shape kWithASpareStandby{
+    .west_nodes = 3, .shards = 1, .source_copies = 2, .move_after = 5s};
+
+Status move_standby_copy(HandoverRig& rig, const std::string& from) {
+  const config::Config held = rig.hosts().held_config("west");
+  admin::Desk desk(rig.console("west").env(), held, simulator::await_in(rig.world()), [](auto&) {});
+  auto plan = admin::plan_move(desk, "west", {.names = {"s0"}, .to = "west-2", .from = from});
+  TRY(plan);
+  return admin::carry_out(desk, *plan, {[](const std::string&) {}});
+}
+
+TEST(HandoverTime, IsNoLongerWhileAStandbyCopyMoves) {
+  for (const char* leaver : {"west-0", "west-1"}) {
+    SCOPED_TRACE(leaver);
+    HandoverRig rig(1, kWithASpareStandby);
+    ASSERT_OK(rig.start());
+    rig.machine("east-0").kill();
+    const Nanos lost_at = rig.world().now();
+    std::optional<Nanos> handed_over_at;
+    rig.at_the_swap([&] { handed_over_at = rig.world().now(); });
+    rig.run_for(2s);
+    ASSERT_OK(move_standby_copy(rig, leaver));
+    ASSERT_OK(rig.await_serving("east-1"));
+    EXPECT_LT((handed_over_at.value() - lost_at) / 1ms, 5400);
+    rig.hosts().start("east-0");
+    EXPECT_OK(rig.catch_up());
+  }
+}
+
+TEST(HandoverTime, CanBeKeptAtEveryMomentOfTheMoveOfAStandbyCopy) {
+  HandoverRig rig(1, kWithASpareStandby);
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.catch_up());
+  bool has_gone_alone = false;
+  rig.etcd().on_write(
+      [&](const auto&, const auto&) { has_gone_alone |= rig.key().state() == ShardKey::ALONE; });
+  ASSERT_OK(move_standby_copy(rig, "west-0"));
+  rig.run_for(2s);
+  EXPECT_FALSE(has_gone_alone);
 }
 
 TEST(HandoverTime, CountsFromTheLastSignOfLife) {

@@ -5,6 +5,7 @@
 #include "restore/tests/rig.h"
 #include "ship/protocol.h"
 #include "undo/protocol.h"
+#include "wire/pack.h"
 
 namespace tidemark::restore {
 namespace {
@@ -154,21 +155,49 @@ TEST(Lossless, GivesWayToANewPlanIfSomeoneKnowsOfLaterWrites) {
   EXPECT_TRUE(rig.open("s1.log"));
 }
 
-// go-on-past-what-was-shipped
-TEST(Lossless, IsNotClaimedIfUnansweredWritesWereShippedPastTheSeal) {
-  Rig rig(1, Mirrors::kOn);
+void cut_off_and_lose_east_0(Rig& rig) {
   simulator::Cluster& cluster = rig.cluster();
-  ASSERT_OK(start_mirrored(rig));
-  ASSERT_OK(cluster.catch_up());
   cluster.network().partition("east-0", "east");
   cluster.world().etcd("east").faults().unreachable_from.insert("east-0");
-  cluster.traffic().burst(cluster.traffic().client("east", "s0"), 700 * kKiB);  // By reference.
+  cluster.traffic().burst(cluster.traffic().client("east", "s0"), 700 * kKiB);
   rig.run_for(1500ms);
   rig.hosts().wipe("east-0");
   cluster.network().heal_all();
   cluster.world().etcd("east").faults() = {};
   rig.lose_disk("east-0");
   rig.run_for(3s);
+}
+
+// ship-only-what-is-answerable
+TEST(Lossless, FollowsABurstThatWasNeverAnswered) {
+  Rig rig(1, Mirrors::kOn);
+  ASSERT_OK(start_mirrored(rig));
+  ASSERT_OK(rig.cluster().catch_up());
+  cut_off_and_lose_east_0(rig);
+  ASSERT_OK(rig.restore(false));
+  expect_nothing_is_lost(rig);
+}
+
+// go-on-past-what-was-shipped
+TEST(Lossless, IsNotClaimedIfUnansweredWritesWereShippedPastTheSeal) {
+  Rig rig(1, Mirrors::kOn);
+  bool ships_too_much = false;  // As releases up to 0.2.1 did.
+  rig.cluster().network().tap([&](const fake::Network::Route& route, env::Message& message) {
+    if (!ships_too_much || route.service != "ship/s0" || route.from != "east-0") return;
+    auto sent = wire::unpack<ship::proto::ToStandby>(message.head);
+    if (!sent || !sent->has_batch()) return;
+    ship::proto::Progress& after = *sent->mutable_batch()->mutable_after();
+    after.clear_cut();
+    *after.mutable_newest() = after.exact();
+    after.mutable_newest()->set_lsn(after.exact().lsn() + 4 * kKiB);
+    message.head = sent->SerializeAsString();
+  });
+  ASSERT_OK(start_mirrored(rig));
+  ASSERT_OK(rig.cluster().catch_up());
+  ships_too_much = true;
+  rig.run_for(200ms);
+  cut_off_and_lose_east_0(rig);
+  ships_too_much = false;
   ASSERT_OK(rig.restore(true));
   rig.run_for(3s);
   EXPECT_OK(rig.open("s0.log"));
