@@ -551,6 +551,11 @@ void Receiving::describe(const wire::SiteRecord& known, admin::proto::ShardStatu
   if (!is_current()) return Role::describe(known, status);
   status.set_pledged_cut(copy_.disk.history().pledged_cut());
   const auto held = replica_->describe(known, status);
+  if (copy_.site() == wire::Role::kSource && copy_.is_owner()) {
+    // An heir that still drains holds the second copies' cut, which is not the other site's.
+    status.clear_committed_cut();
+    status.clear_lag_ns();
+  }
   if (remains_ && !remains_->problem().empty()) {
     status::set_problem(status, {status::Code::kShardStopped, remains_->problem()});
   }

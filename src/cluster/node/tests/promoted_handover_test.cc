@@ -105,6 +105,22 @@ TEST(HandoverBeforeTheRejoin, MovesThereAndBackAndEverySecondCopyGoesOnCommittin
   EXPECT_OK(rig.catch_up());
 }
 
+TEST(HandoverBeforeTheRejoin, NoStepOfItPassesTheHeirsCutOffAsTheOtherSites) {
+  Promoted rig;
+  ASSERT_OK(rig.fail_over());
+  ASSERT_OK(rig.await_commits());
+  ASSERT_OK(rig.order());
+  auto is_served_by_the_heir = [&] {
+    const admin::proto::NodeStatus status = rig.hosts().node("west-1")->status({});
+    for (const auto& part : status.shards()) {
+      EXPECT_EQ(part.committed_cut(), 0);
+      EXPECT_FALSE(part.has_lag_ns());
+    }
+    return HasFailure() || rig.serves("west-1");
+  };
+  EXPECT_TRUE(rig.world().run_until(is_served_by_the_heir, 3s));
+}
+
 // an-heir-finds-the-rejoin
 TEST(HandoverBeforeTheRejoin, OfEveryShardIsNewsToASiteThatWasFencedEarlier) {
   Promoted rig(with([](auto& shape) { shape.shards = 1; }));
