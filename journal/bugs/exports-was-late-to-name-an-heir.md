@@ -14,7 +14,7 @@ the link took. A run that began just before the handover ended seconds after it,
 |---|---|---|---|---|
 | Before | 2 | All seven | 20 | 5.5 to 6.6 s, and twice 8.7 s or more |
 | With the first half of the fix | 2, on a machine at a load of 290 | All seven | 47 | 5.4 to 8.3 s; 8 failed |
-| With both halves | 4, as in CI | `pause` and `thin` | 19 | 5.5 to 6.0 s |
+| With both halves | 4, as in CI | `pause` and `thin` | 19 | 5.3 to 6.0 s |
 
 The second row was starved: in one run a new leader took 1.5 s to find the owner away, and each `exports` over a second. The halves were not timed apart on four cores.
 A handover cannot come sooner than 4 s after the seal, so these tests have about a second to spare, and need their own cores.

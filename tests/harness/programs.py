@@ -37,7 +37,9 @@ def run(*arguments: object, check: bool = True, **options: object) -> Finished:
 
 
 def wait_until(condition: Callable[[], T], what: str, timeout: float = 60) -> T:
-    """Gives the first true value of `condition`. One that fails an assertion counts as false."""
+    """Gives the first true value of `condition`. It counts as false if it fails an assertion, or
+    misses a key or a file: a status leaves out a node that is late, and `glob` fails on a folder
+    that is being deleted."""
     deadline = time.monotonic() + timeout
     while True:
         last: object
@@ -47,6 +49,8 @@ def wait_until(condition: Callable[[], T], what: str, timeout: float = 60) -> T:
             last = value
         except AssertionError as error:
             last = error
+        except (LookupError, FileNotFoundError) as error:
+            last = repr(error)
         if time.monotonic() > deadline:
             raise AssertionError(f"waited {timeout} s for {what}; last saw: {last}")
         time.sleep(0.1)
