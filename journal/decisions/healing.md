@@ -46,6 +46,7 @@ A node that is away and holds nothing is left out of both numbers. Once the outa
 - **The rest after two unasked handovers already spared a new heir.** It counted handovers, whoever got the shard, so the third lost host would have waited 10 minutes. An owner now lists the last four before it.
 - **Any config that has the setting will do.** Two of the first 40 seeds rebuilt a copy before the group had accepted one. A node that runs on its own file loads no rosters, so after restarts only etcd knew of the order.
 - **A roster of one shard does not touch another's handover.** Each made the leader forget all that it knew of absent shards, so their 5 s began again: 5 of 100 seeds. Now only the stand-in of a shard whose own nodes change starts again.
+- **A second is enough to tell the site of a stop.** With six labs on two cores, 1 of 7 stops was heard by nobody. A node now goes on for up to 10 s while a machine has taken its call.
 - **A promoted site can fill a joiner beside the leaver.** Until the rejoin its owner has one sender. The leaver is away anyway, so the joiner takes its seat at once, and `restore` still asks the leaver.
 
 ## What is left

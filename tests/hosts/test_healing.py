@@ -13,7 +13,7 @@ from harness import Lab, wait_until
 from hosts.test_move import await_clients, owners, refusal, under_load
 from steps import BLOCK, await_volume, edit, small_lab
 
-HEALING = ["replication.source_copies=2", "failover.rebuild_after=3s"]
+HEALING = ["replication.source_copies=2", "failover.rebuild_after=8s"]
 PATIENCE = 180
 
 
@@ -44,9 +44,9 @@ def rebuilds_in_the_log(lab: Lab) -> list[dict[str, Any]]:
 @pytest.mark.own_cores
 def test_three_hosts_that_serve_a_database_in_turn_are_lost(lab: Lab) -> None:
     lab.up(hosts=16, databases=16, standby_nodes=3, volume_size="16MiB", journal_size="8MiB",
-           set=HEALING)
+           set=[*HEALING, "replication.cut_period=200ms"])  # So that four cores are plenty.
     lost: list[str] = []
-    with under_load(lab):
+    with under_load(lab, rate=200):
         for _ in range(3):
             await_protection_without(lab, *lost)
             await_clients(lab)

@@ -16,6 +16,7 @@ constexpr int kTicksInTheDelay = 10;
 constexpr Nanos kShortestTick = 250ms;
 constexpr Nanos kLongestTick = 5s;
 constexpr group::Lines::Patience kPatience{.in_all = 1s};
+constexpr Nanos kLongestFarewell = 10s;
 constexpr std::size_t kMostMeasurements =
     2;  // Beyond that its disk hangs, and it tells of no room.
 
@@ -44,7 +45,11 @@ void Healing::tick() {
     return lookout_.forget();
   }
   timer_->set(std::clamp(*delay / kTicksInTheDelay, kShortestTick, kLongestTick));
-  if (group::is_marked(book_.all(), self_.name, Mark::STOPPED)) mark_itself(false, [] {});
+  if (group::is_marked(book_.all(), self_.name, Mark::STOPPED)) {
+    mark_itself(false);
+    if (!lines_) lines_.emplace(env_);
+    tell_the_site({}, [] {});
+  }
   lookout_.look();
   if (node_.membership()->leader() != self_.name) return healer_.reset();
   if (!healer_) healer_.emplace(env_, config_, self_.site, node_, book_, on_order_);
@@ -55,25 +60,40 @@ void Healing::announce_stop(Callback<> done) {
   if (!config_.failover.rebuild_after || !config_.replicate) return done();
   timer_->cancel();
   healer_.reset();
-  mark_itself(true, std::move(done));
+  mark_itself(true);
+  lines_.emplace(env_);  // Only a new channel tells a stalled node from one that is off.
+  tell_the_site(env_.clock.steady() + kLongestFarewell, std::move(done));
 }
 
-// It needs no etcd, which may be stopping too.
-void Healing::mark_itself(bool is_stopped, Callback<> done) {
+void Healing::mark_itself(bool is_stopped) {
   if (const Mark* known = group::find_mark(book_.all(), self_.name, Mark::STOPPED)) {
     group::raise(own_mark_, *known);
   }
   const auto mark =
       group::next_mark(env_.network, own_mark_, self_.name, Mark::STOPPED, is_stopped);
-  if (!mark) return done();
+  if (!mark) return;
   group::raise(own_mark_, *mark);
   book_.learn(own_mark_);
+}
+
+// It needs no etcd, which may be stopping too. One node that takes the mark tells the others.
+void Healing::tell_the_site(Nanos deadline, Callback<> done) {
   group::proto::Request request = book_.plain_request();
   request.set_rosters(own_mark_.SerializeAsString());
   std::vector<std::string> others = config_.nodes_of(self_.site);
   std::erase(others, self_.name);
-  lines_.ask(others, request, kPatience,
-             [done = std::move(done)](const group::Replies&) mutable { done(); });
+  auto on_replies = [=, this, done = std::move(done)](const group::Replies& replies) mutable {
+    auto has_taken_it = [](const auto& reply) { return !reply.second.is_searching(); };
+    auto may_be_stalled = [&](const std::string& node) {
+      return !replies.contains(node) && lines_->is_greeting(node);
+    };
+    if (std::ranges::any_of(replies, has_taken_it) || env_.clock.steady() >= deadline ||
+        std::ranges::none_of(others, may_be_stalled)) {
+      return done();
+    }
+    tell_the_site(deadline, std::move(done));
+  };
+  lines_->ask(others, request, kPatience, std::move(on_replies));
 }
 
 void Healing::consult(const group::proto::Request& request, bool is_operator,

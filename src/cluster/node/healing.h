@@ -23,7 +23,8 @@ class Healing {
 
  private:
   void tick();
-  void mark_itself(bool is_stopped, Callback<> done);
+  void mark_itself(bool is_stopped);
+  void tell_the_site(Nanos deadline, Callback<> done);
   void measure(bool is_operator, group::proto::Reply reply, Callback<group::proto::Reply> done);
 
   env::Env env_;
@@ -35,7 +36,7 @@ class Healing {
   group::Rosters own_mark_;  // The book follows it only once it is stored.
   Lookout lookout_;
   std::optional<Healer> healer_;
-  group::Lines lines_{env_};
+  std::optional<group::Lines> lines_;
   std::size_t measurements_ = 0;
   std::unique_ptr<env::Timer> timer_;
   std::unique_ptr<env::Worker> worker_;  // Made when it is first needed.

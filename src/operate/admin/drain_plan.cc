@@ -1,5 +1,6 @@
 // Where the shards and copies of some nodes go, so that those can be removed.
 #include <algorithm>
+#include <ranges>
 
 #include "admin/drain_marks.h"
 #include "admin/move.h"
@@ -140,8 +141,8 @@ Result<MovePlan> plan_drain(Desk& desk, const std::string& site,
   group::proto::Request request;
   request.mutable_known()->set_epoch(UINT64_MAX);
   request.set_wants_stock(true);
-  std::vector<std::string> present;
-  for (const auto& [node, answer] : answers.nodes) present.push_back(node);
+  const auto names = std::views::keys(answers.nodes);
+  const std::vector<std::string> present(names.begin(), names.end());
   group::Lines lines(desk.env());
   const auto stocks = desk.await<group::Replies>(
       [&](auto done) { lines.ask(present, request, kPatienceForStocks, std::move(done)); });

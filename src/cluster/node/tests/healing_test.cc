@@ -225,7 +225,7 @@ TEST(Healing, AMemberSignsNothingAgainstANodeThatItHears) {
   request.set_drafts(drafts.SerializeAsString());
   group::Lines lines(rig.console("west").env());
   const auto replies = rig.desk().await<group::Replies>(
-      [&](auto done) { lines.ask({"west-0"}, request, {.in_all = 1s}, done); });
+      [&](const auto& done) { lines.ask({"west-0"}, request, {.in_all = 1s}, done); });
   ASSERT_TRUE(replies.at("west-0").signatures().empty());
   EXPECT_THAT(replies.at("west-0").objections().at("s0"), HasSubstr("has not missed it"));
 }
@@ -246,6 +246,19 @@ TEST(Healing, APlannedStopHealsNothingThoughEtcdForgetsButALaterCrashDoes) {
   rig.run_for(3s);
   rig.machine("west-1").kill();
   EXPECT_OK(rig.await_protection_without("west-1"));
+}
+
+TEST(Healing, APlannedStopIsHeardThoughTheOthersStall) {
+  Rig rig;
+  ASSERT_OK(rig.start());
+  const std::vector<std::string> others{"west-0", "west-2", "west-3"};
+  for (const std::string& node : others) rig.machine(node).pause();
+  rig.hosts().stop("west-1");
+  rig.run_for(3s);
+  ASSERT_TRUE(rig.machine("west-1").is_running());
+  for (const std::string& node : others) rig.machine(node).resume();
+  rig.run_for(15s);
+  EXPECT_EQ(rig.obstacle("west"), "it was stopped on purpose");
 }
 
 // no-healing-in-a-wide-outage
