@@ -47,6 +47,23 @@ Excusing kin that are left behind was a race: the source forgets which those are
 
 **Cost.** The rest of such a database ships once the standby has the config.
 
-**What is left,** by reading. A kin's host that missed the reload ships under its old hello until it has polled. The new volume's shard would have to be left behind, and the source lost, in that time.
-
 **Test.** `NewShard.NorBeforeOneThatGivesADetachedShardAVolume`. None shows the wait in a detached shard: the one tried kept its shard out by cutting the link, and failed.
+
+### And its kin's host missed the reload
+
+That host ships under its old hello. The standby refuses the other shard's new layout, and for that very reason leaves it behind. So it took only a config that had reached one host.
+
+**Fix.** The volume waits in a member too, but only if it is its database's first there. Otherwise the standby knows already that the database has a part in that shard.
+The wait beside a dead host, which sank the first attempt, has a second way out: every standby copy of the kin has the config. That is all that the hello ensures. It serves a new shard as well.
+
+| Option | Why not |
+|---|---|
+| Any one standby copy will do | The other takes the old hello, and may be the one that is promoted. |
+| Ask the standby in every round | With the link down, each round would take its whole second. |
+| Wait at a promoted site too | Its promotion makes anew each volume that never crossed, perhaps with no etcd to note that. It has no standby that could leave a shard behind. |
+
+**Cost.** Such a volume is refused while the kin's host and one of its standby copies are both out of reach. The rest of its database is on that host.
+
+**Not covered.** A reload that only renames a volume's `database` joins two that already serve. Until the standby has that config it takes them for two, as it did before.
+
+**Tests.** `OldShard.*`. `NewKin.WaitsForAHostThatMissedTheReload` now also keeps the kin's standby copy out of reach, which would end its wait.

@@ -4,7 +4,7 @@
 //
 // Invariant: no client gets the volume until every owner of the rest runs on a config that has it,
 // and etcd demands that config of any stand-in. So no write that depends on one of its own ships
-// under an old hello.
+// under an old hello. A silent owner is excused once all its standby copies have the config.
 #pragma once
 
 #include "group/lines.h"
@@ -28,13 +28,16 @@ class NewVolumeWait {
   std::vector<std::string> awaited_by(const std::string& volume) const;
   std::set<std::string> awaited() const;
   const std::string& owner_of(const std::string& shard) const;
+  std::vector<std::string> standby_copies_of(const std::string& shard) const;
+  bool is_informed(const std::string& shard) const;
   void ask();
-  void ask_owners();
+  void ask_nodes();
   void demand_config(const std::string& shard);
   const group::proto::Version& own_config() const;
 
   Copy& copy_;
   std::set<std::string> informed_;  // Nodes.
+  std::set<std::string> silent_;    // Nodes that were asked last, and gave no answer.
   std::set<std::string> demanded_;  // Shards whose key in etcd has this config.
   std::optional<group::Lines> lines_;
   std::unique_ptr<env::Timer> timer_;

@@ -1,6 +1,7 @@
 // A database gains a volume in a shard that commits leave out, while the link is down.
 #include "admin/detachment.h"
 #include "simulator/tests/scenario.h"
+#include "wire/images.h"
 
 namespace tidemark::simulator {
 namespace {
@@ -59,6 +60,42 @@ TEST_P(NewShard, NorBeforeOneThatGivesADetachedShardAVolume) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AtEachPhaseOfPolling, NewShard, testing::Range(0, 4));
+
+// Database s0 gains a volume in s1, whose host alone has that config.
+class OldShard : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster.start(kLight));
+    cluster.run_for(3s);
+    config::Config file = cluster.config();
+    file.shards.at("s1").volumes.push_back({"s0.log2", 16 * kKiB, "s0"});
+    cluster.edit(file);
+    ASSERT_OK(hosts.hand("east-1"));
+  }
+  bool comes_to_open() {
+    return cluster.world().run_until([&] { return hosts.host("east-1")->open("s0.log2"); }, 20s);
+  }
+
+  Cluster cluster{1, {.east_nodes = 2, .shards = 2, .mirrors = config::Mirrors::kOff}};
+  Hosts& hosts = cluster.hosts();
+};
+
+// The standby refuses the layout of s1, and goes on without it.
+TEST_F(OldShard, ServesNoNewVolumeWhileTheRestOfItsDatabasePassesForWhole) {
+  EXPECT_FALSE(comes_to_open());
+  EXPECT_TRUE(wire::is_left_behind(hosts.node("west-0")->record(), wire::shard_id("s1")));
+  EXPECT_TRUE(hosts.host("east-1")->open("s1.data"));
+  ASSERT_OK(hosts.hand("east-0"));
+  EXPECT_TRUE(comes_to_open());
+}
+
+TEST_F(OldShard, AwaitsNoDeadHostOnceAllItsStandbyCopiesHaveTheConfig) {
+  cluster.machine("east-0").power_cut();
+  ASSERT_OK(hosts.hand("west-0"));
+  EXPECT_FALSE(comes_to_open());
+  ASSERT_OK(hosts.hand("west-1"));
+  EXPECT_TRUE(comes_to_open());
+}
 
 }  // namespace
 }  // namespace tidemark::simulator

@@ -8,10 +8,11 @@ class NewKin : public CopiesRig {
  protected:
   void SetUp() override {
     group.file.source_copies = 1;
+    group.file.standby_copies = 1;
     group.file.mirrors = config::Mirrors::kOff;
     start_all();
     group.file.shards["new"] = {.name = "new",
-                                .home = {{"east", "east-1"}, {"west", "west-0"}},
+                                .home = {{"east", "east-1"}, {"west", "west-1"}},
                                 .volumes = {{"s0.log2", kSize, "s0"}, {"box", kSize, "box"}}};
   }
   bool opens(const std::string& volume) { return group.host("east-1").open(volume).has_value(); }
@@ -23,6 +24,7 @@ TEST_F(NewKin, ServesAsSoonAsTheReloadEnds) {
 }
 
 TEST_F(NewKin, WaitsForAHostThatMissedTheReload) {
+  group.world.network().partition("east-1", "west-0");  // Or else the standby of s0 ends the wait.
   group.world.network().isolate("east-0");
   group.world.etcd("east").faults().unreachable_from.insert("east-0");
   run_for(10s);
@@ -35,7 +37,7 @@ TEST_F(NewKin, WaitsForAHostThatMissedTheReload) {
   EXPECT_FALSE(opens("s0.log2"));
   EXPECT_TRUE(opens("box"));
 
-  group.world.network().heal_all();
+  group.world.network().rejoin("east-0");
   group.world.etcd("east").faults() = {};
   ASSERT_TRUE(group.world.run_until([&] { return opens("s0.log2"); }));
   EXPECT_FALSE(group::is_later(group.host("east-1").keeper().edition(),
