@@ -86,8 +86,14 @@ A disk that was never replaced counts as new too, if its node restarts while it 
 That is not mended. A stopped shard may open later in the same run and be lent an image, so the file cannot be left out; and a mark that outlived the shards' folders would vouch for an emptied disk.
 The source refuses and names `confirm`, which the simulated operator now gives: `Confirmation.IsTheWayOnOnceANode…`.
 
+**With the source's etcd emptied too,** it took the group for new. A disk that has applied anything now shows that it is not (`NorDoTheyIfTheSourcesEtcdWasEmptiedToo`).
+A stored config would show that on every node, but the group may accept its first before the standby has saved a beginning, and a first start would then need `confirm`.
+
 **What is left.** An *old* disk beside an emptied etcd looks like one that was only down. So does an empty one beside an etcd that missed a promotion without etcd, and never stopped.
-If the source's own etcd is emptied as well, it takes the group for new.
 One option is not built: to take no node's word after a refill until it has heard the source. A restart of etcd counts as a refill, so a power cut in both sites would then always need `confirm`.
+
+To do that only after an *emptied* etcd would spare the power cut, but settles nothing. Take a standby that stopped at some moment and lost its etcd, and one that was then promoted, put back to that moment, and lost its etcd.
+Every byte that the source can reach is the same. The first is a double fault that must not keep mail down (`AStandbyThatHasLostItsDiskOrItsEtcd…`), and in the second a backup of etcd would still pass.
+`KnownBug.AnOldDiskAndAnEmptiedEtcdConfirmNoDeposedSource` shows it.
 
 **Tests.** `Confirmation.AnEmptiedDiskAndAnEmptiedEtcdDoNotUndoAPromotion`, `NorDoTheySpeakForNodesThatKnowOfOne` and `AStandbyThatHasLostItsDiskOrItsEtcd…`.

@@ -299,6 +299,9 @@ source::SourceSite& Node::source() {
                     [this](const wire::SiteRecord& news) { membership_->learn(news); });
     source_->station().watch_leader([this] { membership_->suspect_leader(); });
     if (ordered_epoch_ == record().epoch().number()) source_->confirmation().note_promotion();
+    if (std::ranges::any_of(std::views::values(shards_), &Shard::applied_bytes)) {
+      source_->confirmation().note_group_begun();
+    }
     on_leader();
   }
   return *source_;

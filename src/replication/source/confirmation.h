@@ -47,6 +47,7 @@ class Confirmation {
   Nanos operators_word_at() const { return operators_word_at_; }  // By Clock::boot().
   void note_promotion();                                          // By the operator, of this site.
   void note_serving();
+  void note_group_begun() { has_group_begun_ = true; }  // A disk shows it, whatever etcd has lost.
   void follow_config();
 
  private:

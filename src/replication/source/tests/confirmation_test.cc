@@ -206,6 +206,18 @@ TEST(Confirmation, NorDoTheySpeakForNodesThatKnowOfOne) {
   EXPECT_FALSE(group.ever_serves("east"));
 }
 
+TEST(Confirmation, NorDoTheyIfTheSourcesEtcdWasEmptiedToo) {
+  Group group(1, Shape{.west_nodes = 1});
+  ASSERT_OK(group.start_and_rest());
+  cut_power(group, "east");
+  ASSERT_OK(group.promote("west"));
+  group.hosts().wipe("west-0");
+  for (const char* site : {"east", "west"}) group.world().etcd(site).wipe();
+  group.hosts().start_the_dead();
+  EXPECT_FALSE(group.ever_serves("east"));
+  EXPECT_THAT(group.causes("east"), HasSubstr("run `tidemark confirm --site east`"));
+}
+
 TEST(Confirmation, AStandbyThatHasLostItsDiskOrItsEtcdGivesItsWordButNotOneThatHasLostBoth) {
   Group group(1, kOnePair);
   ASSERT_OK(group.start_and_rest());
