@@ -18,6 +18,8 @@ bool has_content(const proto::Gossip& gossip) {
 
 Keeper::Keeper(env::Env env, const config::Config& config, const config::Node& self, os::Gate& gate)
     : env_(env),
+      config_(config),
+      site_(self.site),
       gate_(gate),
       archive_(env, self.data_dir, decrees_, log_),
       callers_(env.network, kService,
@@ -35,6 +37,7 @@ Keeper::Keeper(env::Env env, const config::Config& config, const config::Node& s
   doubt_timer_->set(kLongestDoubt);
   gate_.on_visit([this](const os::Gate::Visit& visit) {
     if (log_.take(entry_of(visit, env_.clock.wall()))) note_news();
+    if (!visit.refusal.empty()) post_revocation_of(visit.key.name);  // etcd may lack it.
   });
   for (const std::string& site : {self.site, config.other_site(self.site)}) {
     const std::size_t index = neighbours_.size();
@@ -43,10 +46,15 @@ Keeper::Keeper(env::Env env, const config::Config& config, const config::Node& s
       if (has_content(ours)) neighbours_[index]->send(std::move(ours));
       if (!theirs.wants_summary()) note_asked(index);
     };
+    auto on_nobody = [this, index, is_own = site == site_, name = self.name] {
+      note_asked(index);
+      if (!is_own) return;
+      notices_.look_up(name, [this](const auto& notice) { std::ignore = take(notice, "etcd"); });
+    };
     neighbours_.push_back(std::make_unique<Neighbour>(
         env, config, self.name, site,
         Neighbour::Events{[this, index] { neighbours_[index]->send(summary(true)); }, on_gossip,
-                          [this, index] { note_asked(index); }}));
+                          on_nobody}));
   }
 }
 
@@ -126,12 +134,20 @@ Status Keeper::take(const proto::Decree& decree, const std::string& from) {
   if (decree.kind() == proto::Decree::REVOCATION) {
     env_.log.warn("the key of {:?} is revoked, as {} tells", decree.name(), from);
     gate_.revoke(decree.name(), decree.unix_ms());
+    post_revocation_of(decree.name());
   }
   archive_.store([this](const Status&) {
     on_stored_();
     note_news();
   });
   return {};
+}
+
+void Keeper::post_revocation_of(const std::string& name) {
+  const auto node = config_.nodes.find(name);
+  const auto decree = decrees_.all().find({proto::Decree::REVOCATION, name});
+  if (node == config_.nodes.end() || node->second.site != site_) return;
+  if (decree != decrees_.all().end()) notices_.post(decree->second);
 }
 
 // Takes what is new, and gives what the other end may lack.

@@ -1,11 +1,13 @@
 // A node's part in revocations, write limits and the log of orders. Loop thread only.
 //
 // Every node of both sites stores all three, and evens them out with a neighbour in each site. So
-// they need no etcd and no leader, and outlast any node that is not the last.
+// they need no etcd and no leader, and outlast any node that is not the last. Only a revoked node,
+// which has no neighbour left, hears of that through etcd.
 #pragma once
 
 #include "access/archive.h"
 #include "access/neighbour.h"
+#include "access/notice_board.h"
 #include "wire/callers.h"
 
 namespace tidemark::access {
@@ -33,12 +35,16 @@ class Keeper {
   Status take(const proto::Decree& decree, const std::string& from);
   proto::Gossip answer(const proto::Gossip& theirs, const std::string& from);
   proto::Gossip summary(bool wants_theirs) const;
+  void post_revocation_of(const std::string& name);
   void note_news();
   void spread();
   void note_asked(std::size_t neighbour);
 
   env::Env env_;
+  const config::Config& config_;
+  std::string site_;
   os::Gate& gate_;
+  NoticeBoard notices_{env_.etcd};
   Callback<> on_stored_ = [] {};
   Decrees decrees_;
   OrderLog log_{{}};

@@ -71,6 +71,23 @@ TEST_P(Group, ARevocationAtOneNodeReachesBothSitesWithinSecondsAndSparesLaterKey
   EXPECT_TRUE(members_.at("west-0").gate.check({.name = "bob", .born_unix_ms = 1001}));
 }
 
+TEST_P(Group, ANodeThatAllOthersHaveCutOffHearsOfItsRevocationFromEtcd) {
+  world_.network().isolate("east-0");
+  ASSERT_EQ(revoke(alice_, "east-0", "west-3").replies.size(), 1);
+  EXPECT_TRUE(world_.run_until([&] { return do_all_refuse("east-0"); }, 30s));
+}
+
+TEST_P(Group, AlsoFromAnEtcdThatWasDownAtFirst) {
+  world_.network().isolate("east-0");
+  world_.etcd("east").faults().down = true;
+  ASSERT_EQ(revoke(alice_, "east-0", "east-3").replies.size(), 1);
+  world_.run_for(10s);
+  world_.etcd("east").faults() = {};
+  members_.at("east-1").gate.note(
+      {{.name = "east-0", .role = pki::Role::kNode}, "192.0.2.1", {}, "revoked"});
+  EXPECT_TRUE(world_.run_until([&] { return do_all_refuse("east-0"); }, 30s));
+}
+
 TEST_P(Group, ANodeCannotRevoke) {
   EXPECT_TRUE(revoke(world_.machine("east-0"), "alice", "east-3").replies.empty());
 }
