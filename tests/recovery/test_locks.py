@@ -2,9 +2,11 @@
 
 import json
 import re
+import shutil
 
 from config.test_certificates import ask
-from harness import wait_until
+from harness import Lab, wait_until
+from steps import edit, small_lab
 
 
 def test_no_order_ends_a_locked_snapshot_early(lab):
@@ -61,3 +63,20 @@ def test_no_order_ends_a_locked_snapshot_early(lab):
     lab.wait()
     lab.promote()
     assert "locked until" in lab.tidemark("snapshot", "list", site="west").stdout
+
+
+def test_a_node_that_was_away_takes_a_removal_from_before_a_lock(lab: Lab) -> None:
+    small_lab(lab, hosts=2, volume_size="4MiB", no_start=True)
+    edit(lab, r"""east = ['"]east-1['"]""", 'east = "east-0"')  # Its absence holds nothing up.
+    lab.start("all")
+    lab.wait()
+    wait_until(lambda: "runs on the group's config 1" in lab.log("east-1"), "the first config")
+    lab.kill("east-1")
+    edit(lab, r'\[\[shards\.\w+\.volumes\]\]\nname = "db000.log"\n(\w.*\n)*', "")
+    wait_until(lambda: lab.tidemark("reload", site="east", yes=True), "the removal")
+    lab.wait_until_replicated()
+    lab.wait_until_on_every_copy()
+    lab.tidemark("snapshot", "create", "held", site="west", lock="1d")
+    shutil.copy(lab.dir / "data/east-0/decrees", lab.dir / "data/east-1")  # It hears of that first.
+    lab.start("east-1")
+    wait_until(lambda: re.search("runs on the group.s config [2-9]", lab.log("east-1")), "the next")

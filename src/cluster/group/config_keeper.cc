@@ -165,7 +165,8 @@ void ConfigKeeper::take(const Edition& edition, Origin origin, Callback<Status> 
   }
   auto document = heed(edition, origin);
   if (is_busy) return judged(Status{});
-  auto make_room = document ? follower_.prepare(*document) : std::unexpected(document.error());
+  auto make_room = document ? follower_.prepare(*document, origin == Origin::kOwnNode)
+                            : std::unexpected(document.error());
   auto go_on = [this, edition, origin, document = std::move(document),
                 judged = std::move(judged)](Status outcome) mutable {
     if (outcome) outcome = check_epoch(edition, origin);
@@ -254,7 +255,7 @@ bool ConfigKeeper::predates_the_promotion(const Edition& edition) const {
 // The other site's etcd accepted it. This node could be alone in serving what it adds, and would
 // take all knowledge of that with its disk. A promotion may come at any step of taking it.
 Status ConfigKeeper::check_epoch(const Edition& edition, Origin origin) const {
-  if (origin == Origin::kOwnSite || !predates_the_promotion(edition) ||
+  if (origin != Origin::kOutside || !predates_the_promotion(edition) ||
       !rule_holds("take-no-config-from-a-deposed-site")) {
     return {};
   }
@@ -455,10 +456,10 @@ void ConfigKeeper::on_replies(const Replies& replies) {
   if (const Edition* latest = latest_in(usable)) {
     if (awaits_its_turn()) return;
     auto holds_it_here = [&](const auto& entry) {
-      return origin_of(entry.first) == Origin::kOwnSite &&
+      return origin_of(entry.first) == Origin::kOwnNode &&
              !is_later(*latest, entry.second.edition());
     };
-    take(*latest, std::ranges::any_of(usable, holds_it_here) ? Origin::kOwnSite : Origin::kOutside);
+    take(*latest, std::ranges::any_of(usable, holds_it_here) ? Origin::kOwnNode : Origin::kOutside);
   } else if (!outcome) {
     note(outcome);
   } else if (leads && !is_accepted(edition_.version()) && !unlike.empty()) {
@@ -482,7 +483,7 @@ void ConfigKeeper::on_replies(const Replies& replies) {
 }
 
 ConfigKeeper::Origin ConfigKeeper::origin_of(const std::string& node) const {
-  return config_.nodes.at(node).site == seat_.self().site ? Origin::kOwnSite : Origin::kOutside;
+  return config_.nodes.at(node).site == seat_.self().site ? Origin::kOwnNode : Origin::kOutside;
 }
 
 // A site that does not know that it is deposed goes on accepting configs.
@@ -522,7 +523,7 @@ void ConfigKeeper::consult_etcd(bool may_found) {
     if (accepted->edition) {
       if (awaits_its_turn()) return;
       const Status believed = check_hearsay(*accepted->edition);
-      return believed ? take(*accepted->edition, Origin::kOwnSite) : note(believed);
+      return believed ? take(*accepted->edition, Origin::kOwnEtcd) : note(believed);
     }
     const auto file = seat_.read(edition_.text());
     if (!may_found || !file || is_accepted(edition_.version())) return;
@@ -530,7 +531,7 @@ void ConfigKeeper::consult_etcd(bool may_found) {
     if (const Status fits = check_fits_etcd(first); !fits) return note(fits);
     env_.etcd.compare_and_swap(kKey, accepted->revision, first.SerializeAsString(),
                                lifetime_.guard([this, first](const auto& swapped) {
-                                 if (swapped && *swapped) take(first, Origin::kOwnSite);
+                                 if (swapped && *swapped) take(first, Origin::kOwnEtcd);
                                }));
   }));
 }

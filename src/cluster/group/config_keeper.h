@@ -40,7 +40,8 @@ class ConfigKeeper {
 
  private:
   enum class Origin {
-    kOwnSite,  // Its etcd or another of its nodes holds the config.
+    kOwnNode,  // Another node of its site runs on the config.
+    kOwnEtcd,  // Its site's etcd holds it.
     kOutside,  // An operator, or the other site.
   };
 

@@ -58,7 +58,8 @@ class Follower {
   // Ends the clients of every volume that is no longer its own in this later config.
   virtual void give_way_to(const config::Config& later) = 0;
   // Refuses what would harm its own volumes or their clients, or gives the job that makes room.
-  virtual Result<DiskJob> prepare(config::Document next) = 0;
+  // `is_settled`: another node of its site runs on it.
+  virtual Result<DiskJob> prepare(config::Document next, bool is_settled) = 0;
   // Called often: finishes what the config that it runs on still asks for.
   virtual void retire(const Edition& edition) = 0;
   // An operator has handed it the config that it runs on.

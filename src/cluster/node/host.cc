@@ -179,6 +179,7 @@ Result<Host::Rehearsal> Host::rehearse(config::Document next) {
   TRY(check_second_copies(config_, next.config, site, node_->record(), is_down));
   auto check_room = check(next.config, true);
   TRY(check_room);
+  TRY(events_.veto(next.config));
   group::proto::Changes changes;
   changes.mutable_changes()->Assign(change->changes.begin(), change->changes.end());
   changes.mutable_removals()->Assign(change->removals.begin(), change->removals.end());
@@ -222,7 +223,10 @@ void Host::give_way_to(const config::Config& later) {
   if (node_) node_->withdraw(superseded_volumes(config_, later, name()));
 }
 
-Result<Host::DiskJob> Host::prepare(config::Document next) { return check(next.config, false); }
+Result<Host::DiskJob> Host::prepare(config::Document next, bool is_settled) {
+  if (!is_settled) TRY(events_.veto(next.config));
+  return check(next.config, false);
+}
 
 Result<Host::DiskJob> Host::check(config::Config& next, bool is_dry_run) const {
   config::keep_own_part(next, config_, name());

@@ -27,6 +27,8 @@ class Host : public nbd::Catalog, private group::Follower {
     // For the log of orders: one that this node gave or ended. Its `id` stays the same.
     std::function<void(const Bytes& id, const std::string& words, const std::string& outcome)>
         note_order = [](const auto&...) {};
+    // As `check`, but only until some node of the site runs on that config.
+    std::function<Status(const config::Config&)> veto = [](const auto&) { return Status{}; };
   };
 
   // It overwrites `config`, which must outlive it.
@@ -52,7 +54,7 @@ class Host : public nbd::Catalog, private group::Follower {
   Standing standing() const override;
   Result<Rehearsal> rehearse(config::Document next) override;
   void give_way_to(const config::Config& later) override;
-  Result<DiskJob> prepare(config::Document next) override;
+  Result<DiskJob> prepare(config::Document next, bool is_settled) override;
   void retire(const group::Edition& edition) override;
   void take_again() override;
   void follow_rosters() override;

@@ -137,12 +137,12 @@ Status run_node(const NodeOptions& options) {
   std::optional<node::Host> host;
   ClientLog clients(log);
   WriteRates rates;
-  auto check_config = [&](const config::Config& next) -> Status {
-    if (wire::role_of(host->node().record(), self.site) == wire::Role::kSource) {
-      TRY(access::check_keeps_locked_volumes(keeper.decrees(), session.config(), next,
-                                             world.clock.wall()));
-    }
-    return devices.check(next);
+  auto check_config = [&](const config::Config& next) { return devices.check(next); };
+  // A removal that another node has taken came before any lock, though this one hears of it after.
+  auto check_locks = [&](const config::Config& next) -> Status {
+    if (wire::role_of(host->node().record(), self.site) != wire::Role::kSource) return {};
+    return access::check_keeps_locked_volumes(keeper.decrees(), session.config(), next,
+                                              world.clock.wall());
   };
   std::unique_ptr<monitor::Watch> watch;
   auto before_change = [&] {
@@ -166,27 +166,27 @@ Status run_node(const NodeOptions& options) {
   host.emplace(
       env::Env{world.clock, world.loop, disk, world.network, etcd, log}, session.changing_config(),
       std::move(*seat),
-      node::Host::Events{check_config,
-                         [&](const config::Config& first) {
-                           setup::wait_for_devices(first, self.name);
-                           return end_on_failure(devices.claim(first));
-                         },
-                         before_change, after_change,
-                         [&](admin::proto::NodeStatus& status) {
-                           reserve.add_to_space_wanted(status);
-                           admin::proto::Fitness& fitness = *status.mutable_fitness();
-                           sentry.describe(fitness);
-                           rates.describe(fitness);
-                           fitness.set_version(TIDEMARK_VERSION);
-                           fitness.set_has_no_room_to_promote(reserve.is_missing());
-                           if (host->has_node() && is_standby(host->node(), self.site)) {
-                             fitness.set_lacks_to_go_back_bytes(reserve.lacks_to_go_back());
-                           }
-                           fitness.set_has_drill(
-                               std::ranges::any_of(host->names(), undo::is_drill_export));
-                         },
-                         [&](Callback<> done) { reserve.lend(std::move(done)); },
-                         [&](const auto&... order) { keeper.note_own_order(self, order...); }});
+      node::Host::Events{
+          check_config,
+          [&](const config::Config& first) {
+            setup::wait_for_devices(first, self.name);
+            return end_on_failure(devices.claim(first));
+          },
+          before_change, after_change,
+          [&](admin::proto::NodeStatus& status) {
+            reserve.add_to_space_wanted(status);
+            admin::proto::Fitness& fitness = *status.mutable_fitness();
+            sentry.describe(fitness);
+            rates.describe(fitness);
+            fitness.set_version(TIDEMARK_VERSION);
+            fitness.set_has_no_room_to_promote(reserve.is_missing());
+            if (host->has_node() && is_standby(host->node(), self.site)) {
+              fitness.set_lacks_to_go_back_bytes(reserve.lacks_to_go_back());
+            }
+            fitness.set_has_drill(std::ranges::any_of(host->names(), undo::is_drill_export));
+          },
+          [&](Callback<> done) { reserve.lend(std::move(done)); },
+          [&](const auto&... order) { keeper.note_own_order(self, order...); }, check_locks});
   nbd::Endpoints endpoints{.unix_path = self.nbd_socket, .volume_behind = devices::device_of};
   if (self.nbd_address) endpoints.tcp = {self.nbd_address->host, self.nbd_address->port};
   node::ExportNames exports(*host);
