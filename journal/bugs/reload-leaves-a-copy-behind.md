@@ -40,4 +40,5 @@ The old name opens nothing, and its refusal gives the new one.
 
 **Tests.** `test_exports_takes_no_name_from_a_standby_that_has_missed_a_restore` and `EndedNames.HoldEachNameThatTheStandbyStillGives…` replace `TheStandbyGivesNoNameThatARestoreHasEnded`, which asked the standby itself to know.
 
-**Left.** If the source's etcd is silent too, `exports` takes the standby's word, as before.
+**If the source's etcd is silent too,** nobody can tell. `exports` then gives the standby's names, and says that a restore may have ended them. To leave them out would fail every client
+of a site that is booting, to spare a rare one a refusal that names the new export.

@@ -149,6 +149,9 @@ def test_exports_takes_no_name_from_a_standby_that_has_missed_a_restore(lab):
     wait_until(lambda: lab.status("west")["committed_cut"], "the standby to open its copies")
     listed = lab.tidemark("exports", site="east", check=False).stdout
     assert "db001.data" in listed and VOLUME not in listed
+    lab.kill("east-etcd")
+    said = lab.tidemark("exports", site="east", check=False)
+    assert VOLUME not in said.stdout or "mbx000 are as the standby last knew them" in said.stderr
 
 
 def test_a_promotion_renames_the_exports_and_a_restore_that_loses_nothing_does_not(lab):

@@ -117,6 +117,9 @@ class Witnesses {
     return may_be_new ? &own_ : nullptr;
   }
 
+  // The standby gives its names, and etcd cannot say whether a restore has ended those.
+  bool is_unsure_of(const std::string& shard) const { return find(shard) == &standby_ && !ended_; }
+
   bool may_soon_know_more() const {
     return std::ranges::any_of(std::views::keys(config_.shards), [this](const std::string& name) {
       const Shard* own = on_its_owner(name);
@@ -126,6 +129,7 @@ class Witnesses {
 
  private:
   using Shard = admin::proto::ShardStatus;
+  using Names = std::set<std::string>;
 
   Witnesses(const config::Config& config, const std::string& site, status::Answers answers)
       : config_(config), answers_(std::move(answers)), own_(summarize(config, site, answers_)) {}
@@ -154,18 +158,15 @@ class Witnesses {
       return;
     }
     standby_ = summarize(config_, other_site, *far);
-    using Names = std::set<std::string>;
-    ended_ = session
-                 .await<Result<Names>>(
-                     [&](auto done) { restore::read_ended_names(session.etcd_of(site), done); })
-                 .value_or(Names());
+    ended_ = session.await<Result<Names>>(
+        [&](auto done) { restore::read_ended_names(session.etcd_of(site), done); });
   }
 
   bool has_missed_a_restore(const std::string& shard) const {
     const auto& lives = standby_.coverage.lives;
     return std::ranges::any_of(config_.shards.at(shard).volumes, [&](const config::Volume& volume) {
       const std::string life = lives.contains(volume.name) ? lives.at(volume.name) : "";
-      return ended_.contains(status::export_name(volume.name, life));
+      return ended_ && ended_->contains(status::export_name(volume.name, life));
     });
   }
 
@@ -181,8 +182,8 @@ class Witnesses {
   const config::Config& config_;
   status::Answers answers_;
   status::SiteStatus own_;
-  status::SiteStatus standby_;   // Asked only if an owner cannot tell.
-  std::set<std::string> ended_;  // The same.
+  status::SiteStatus standby_;  // Asked only if an owner cannot tell.
+  Result<Names> ended_;         // The same.
 };
 
 Status print_exports(const Invocation& invocation, const Options& options) {
@@ -202,7 +203,7 @@ Status print_exports(const Invocation& invocation, const Options& options) {
   }
   const Witnesses& witnesses = *asked;
   const status::SiteStatus& status = witnesses.site();
-  std::vector<std::string> unknown;
+  std::vector<std::string> unknown, unsure;
   for (const auto& [name, shard] : session.config().shards) {
     const std::string& owner = node_for(session.config(), status, shard);
     if (!options.node.empty() && owner != options.node) continue;
@@ -211,6 +212,7 @@ Status print_exports(const Invocation& invocation, const Options& options) {
       unknown.push_back(name);
       continue;
     }
+    if (witnesses.is_unsure_of(name)) unsure.push_back(name);
     const status::Coverage& coverage = witness->coverage;
     const config::Node& node = session.config().nodes.at(owner);
     if (options.uses_tls && !node.nbds_address) return fail("{} has no nbds_address", owner);
@@ -247,6 +249,12 @@ Status print_exports(const Invocation& invocation, const Options& options) {
     }
   }
   report() = all;
+  if (!unsure.empty()) {
+    fmt::print(stderr,
+               "tidemark: the exports of {} are as the standby last knew them, since etcd does not "
+               "answer. If a restore has just renamed them, their node refuses these names\n",
+               status::name_a_few(unsure));
+  }
   if (unknown.empty()) return {};
   return fail("the exports of {} are left out, as no node can tell their present names{}",
               status::name_a_few(unknown), causes_of(status));
