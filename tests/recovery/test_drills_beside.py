@@ -177,3 +177,17 @@ def test_a_drill_that_a_restart_has_ended_bars_no_later_one(lab: Lab) -> None:
     lab.kill("west-0")
     lab.wait_until_replicated()
     start_drill(lab)
+
+
+def test_a_drill_lists_no_volume_that_was_added_after_its_point(lab: Lab) -> None:
+    small_lab(lab, hosts=1, set=["history.window=4min", "history.interval=500ms"])
+    before = next_point(lab)
+    added = '\n[[shards.mbx000.volumes]]\nname = "db000.more"\nsize = "2MiB"\n'
+    lab.config.write_text(lab.config.read_text() + added)
+    lab.tidemark("reload", site="east")
+    lab.wait_for_status("west", unprotected_volumes=[])
+    after = next_point(lab)
+    assert sorted(start_drill(lab, at=before)) == ["db000.data", "db000.log"]
+    listed = lab.tidemark("drill", "exports", site="west")
+    assert "db000.more" not in listed.stdout and "lacks volume db000.more" in listed.stderr
+    assert connect(start_drill(lab, at=after)["db000.more"]).pread(1, 0) == bytes(1)

@@ -53,6 +53,18 @@ std::set<std::string> uncompared_shards(const status::Answers& answers) {
   return shards;
 }
 
+std::set<std::string> cramped_shards(const status::Answers& standby) {
+  std::set<std::string> cramped, roomy;
+  for (const auto& [node, answer] : standby.nodes) {
+    for (const proto::ShardStatus& shard : answer.shards()) {
+      if (shard.phase() != proto::ShardStatus::RECEIVING) continue;
+      (shard.space_wanted_bytes() > 0 ? cramped : roomy).insert(shard.name());
+    }
+  }
+  for (const std::string& shard : roomy) cramped.erase(shard);
+  return cramped;
+}
+
 Status may_differ(const std::set<std::string>& shards) {
   return fail(
       "the copies of {} may differ, as a volume was trusted. Start every node that has one, settle "
@@ -87,6 +99,7 @@ void Switchover::look(Callback<const status::SiteStatus&, const status::SiteStat
     standby_.ask_afresh([this, source = summarize(config_, old_site_, old_answers),
                          then = std::move(then)](const status::Answers& answers) mutable {
       uncompared_.merge(uncompared_shards(answers));
+      cramped_ = cramped_shards(answers);
       then(source, summarize(config_, site_, answers));
     });
   });
@@ -141,7 +154,9 @@ void Switchover::await_small_backlog() {
       return finish(fail("site {} cannot be promoted{}", site_, causes_of(standby)));
     }
     if (!cancellations_) return note_cancellations();
-    if (standby.is_promotable && standby.state == status::State::kStreaming) {
+    // It streams until a journal is full, which the last writes may well bring about.
+    const bool lacks_space = !cramped_.empty() && source.quiesced_shards == 0;
+    if (standby.is_promotable && standby.state == status::State::kStreaming && !lacks_space) {
       if (uncompared_.empty()) return prepare(source);
       if (env_.clock.steady() > compared_by_) {
         const Status refusal = may_differ(uncompared_);
@@ -157,9 +172,11 @@ void Switchover::await_small_backlog() {
     if (env_.clock.steady() > give_up_at_) {
       return finish(fail("site {} does not reach {}{}", old_site_, site_, causes_of(source)));
     }
-    events_.on_step(fmt::format("Waiting for {} to catch up: {}, with a backlog of {}", site_,
-                                to_string(standby.state),
-                                config::format_size(source.backlog_bytes)));
+    events_.on_step(lacks_space
+                        ? fmt::format("Waiting for disk space at {}{}", site_, causes_of(standby))
+                        : fmt::format("Waiting for {} to catch up: {}, with a backlog of {}", site_,
+                                      to_string(standby.state),
+                                      config::format_size(source.backlog_bytes)));
     // A read that fails is passed over: it is repeated before any write is stopped.
     check_not_cancelled(
         [this](const Status&) { again(kBacklogPoll, &Switchover::await_small_backlog); });

@@ -79,6 +79,7 @@ class Switchover {
   status::Survey source_;
   std::set<std::string> source_nodes_;  // That answered the last look.
   std::set<std::string> uncompared_;    // Shards, as of that look.
+  std::set<std::string> cramped_;       // Shards whose standby copies all wait for disk space.
   Nanos compared_by_{};
   group::Lines configs_{env_};
   wire::Epoch epoch_;  // That it ends. Blank if it only finishes another run.

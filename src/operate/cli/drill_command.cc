@@ -91,6 +91,11 @@ void print_exports(const Session& session, const DrillStatus& drill) {
   for (const auto& [shard, node] : drill.node_of) {
     for (const config::Volume& volume : config.shards.at(shard).volumes) {
       if (drill.lacking_volumes.contains(volume.name)) continue;
+      if (drill.later_volumes.contains(volume.name)) {
+        fmt::print(stderr, "The drill lacks volume {}, which its cut does not hold whole.\n",
+                   volume.name);
+        continue;
+      }
       const auto name = drill.export_name(shard, volume.name);
       const std::string uri = uri_of(config, config.nodes.at(node), name);
       if (!speaks_json()) fmt::print("{} {}\n", volume.name, uri);

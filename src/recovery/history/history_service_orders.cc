@@ -687,9 +687,12 @@ proto::State HistoryService::state() const {
     state.mutable_drill()->set_written_bytes(drill_->written_bytes());
     state.mutable_drill()->set_used_bytes(used_bytes(drill_->snapshot()));
     auto& lacking = *state.mutable_drill()->mutable_point()->mutable_evicted();
+    const auto had = drill_volumes_ ? *drill_volumes_ : volumes_at(drill_->snapshot().point());
     for (const config::Volume& volume : config_.shards.at(shard_).volumes) {
       if (drill_volumes_ && !drill_->snapshot().hold()->has(volume_id(volume.name))) {
         *lacking.Add() = volume.name;
+      } else if (std::ranges::count(had, volume.name, &proto::PastVolume::name) == 0) {
+        state.mutable_drill()->add_later_volumes(volume.name);
       }
     }
   }

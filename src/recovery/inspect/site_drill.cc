@@ -128,6 +128,7 @@ DrillStatus SiteDrill::summarize() const {
       status.node_of[line.shard()] = line.node();
       status.id_of[line.shard()] = drill.id();
       status.lacking_volumes.insert(drill.point().evicted().begin(), drill.point().evicted().end());
+      status.later_volumes.insert(drill.later_volumes().begin(), drill.later_volumes().end());
     }
     status.written_bytes += drill.written_bytes();
     status.used_bytes += drill.used_bytes();
@@ -387,6 +388,7 @@ void SiteDrill::export_views(const history::Lines& lines) {
       const history::proto::Drill& drill = answers[i]->reply.state().drill();
       status.id_of[lines[i]->shard()] = drill.id();
       status.lacking_volumes.insert(drill.point().evicted().begin(), drill.point().evicted().end());
+      status.later_volumes.insert(drill.later_volumes().begin(), drill.later_volumes().end());
     }
     tell_the_other_copies(status);
   });

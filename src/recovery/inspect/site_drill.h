@@ -18,6 +18,7 @@ struct DrillStatus {
   std::map<std::string, std::string> node_of;  // By shard: where it runs at that point.
   std::map<std::string, std::string> id_of;    // By shard, as proto::Drill has it.
   std::set<std::string> lacking_volumes;  // Of those shards, though they were whole at that cut.
+  std::set<std::string> later_volumes;    // Of those shards too, which were not.
   bool is_whole = false;                  // Every shard of its cut has it, and no copy has another.
   bool is_listed = false;                 // Its cut is one of `points`, and has that date.
   std::uint64_t written_bytes = 0;

@@ -162,6 +162,17 @@ void Verification::choose_cut(const history::Answers& sources) {
 }
 
 void Verification::start(Job& job, history::Answers pinned) {
+  // In the last round, the local copy is compared without a standby that never gets the cut.
+  if (job.has_local_copy && pinned.front() && pinned.back() &&
+      clock_.steady() - progressed_at_ >= kTimeWithoutProgress) {
+    for (std::ptrdiff_t i = std::ssize(pinned) - 2; i > 0; --i) {
+      if (pinned[i]) continue;
+      job.absent.push_back(pinned[i].error().message + " (the standby must be current)");
+      job.lines[i]->hang_up();
+      job.lines.erase(job.lines.begin() + i);
+      pinned.erase(pinned.begin() + i);
+    }
+  }
   if (job.has_local_copy && history::check_all({pinned.begin(), pinned.end() - 1})) {
     const Status given = check_same_cut(pinned.back(), *pinned.front(), *job.lines.back());
     job.local_misses = given ? 0 : job.local_misses + 1;

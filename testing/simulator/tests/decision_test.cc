@@ -217,6 +217,29 @@ TEST(Switchover, ThatCannotBeCalledOffSaysWhyItFailed) {
   EXPECT_THAT(error, HasSubstr("--cancel --yes"));
 }
 
+TEST(Switchover, StopsNoWritesWhileTheStandbyWaitsForDiskSpace) {
+  Cluster cluster(1, with_data_bytes(kOnePair, 16 * kMiB));
+  ASSERT_OK(cluster.start(kLight));
+  fake::Disk& disk = cluster.machine("west-0").disk();
+  disk.faults().capacity = disk.bytes_used();
+  ASSERT_OK(cluster.await(
+      "a full disk", [&] { return first_shard_of(cluster, "west-0").space_wanted_bytes() > 0; }));
+  ASSERT_EQ(cluster.fresh_status("west").state, status::State::kStreaming);
+  std::vector<std::string> steps;
+  std::optional<Status> outcome;
+  cluster.oracle().expect_handover(true);
+  admin::Switchover switchover(cluster.console("west").env(), cluster.config(), "west", "the test",
+                               {[&](const std::string& step) { steps.push_back(step); },
+                                [&](Status status) { outcome = std::move(status); }});
+  switchover.run();
+  cluster.run_for(3s);
+  ASSERT_FALSE(steps.empty());
+  EXPECT_THAT(steps, testing::Each(HasSubstr("the disk is full")));
+  disk.faults() = {};
+  ASSERT_OK(cluster.await("its end", [&] { return outcome.has_value(); }));
+  EXPECT_OK(*outcome);
+}
+
 TEST(Switchover, ThatOneNodeRefusesLetsTheOthersWriteAgain) {
   Cluster cluster(1, {.east_nodes = 3, .west_nodes = 1, .shards = 2});
   ASSERT_OK(cluster.start(kLight));

@@ -120,6 +120,19 @@ TEST_F(Move, TakesTheShardsOfANodeThatWasStopped) {
   EXPECT_TRUE(east().serves_every_shard);
 }
 
+// In a site of two, the standby must have them first. The other host's backlog grows meanwhile.
+TEST_F(Move, OfALostHostWaitsWhileItsLastWritesCross) {
+  start(false, 2);
+  cluster_->network().between_sites().bytes_per_second = 16 * kKiB;
+  cluster_->traffic().start({.bulk_bytes_per_second = 128 * kKiB});
+  cluster_->run_for(4s);
+  cluster_->hosts().stop("east-0");
+  const Nanos began = cluster_->world().now();
+  cluster_->world().after(18s, [&] { cluster_->network().between_sites().bytes_per_second = 0; });
+  EXPECT_EQ(move({{"east-0"}}), "");
+  EXPECT_GT(cluster_->world().now() - began, 18s);
+}
+
 TEST_F(Move, ThatIsRefusedEndsNoClient) {
   start(false, 2);  // Only a site of two needs the link.
   const auto client = open("east-0", "s0.log").value();

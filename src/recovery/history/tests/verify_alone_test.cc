@@ -59,5 +59,20 @@ TEST(VerifyAlone, ComparesTheLocalCopyOnceItHasWaitedForTheStandby) {
   EXPECT_THAT(findings, IsEmpty());
 }
 
+TEST(VerifyAlone, AlsoIfTheStandbyAnswersTheOperatorButNotTheSource) {
+  Rig rig(1, simulator::Shape{.shards = 1, .source_copies = 2});
+  ASSERT_OK(rig.start(simulator::kLight));
+  rig.run_for(3s);
+  for (const std::string& ours : rig.config().nodes_of("east")) {
+    for (const char* theirs : {"west-0", "west-1"}) rig.network().partition(ours, theirs);
+  }
+  std::vector<inspect::Finding> findings;
+  const inspect::Outcome outcome = rig.verify({}, findings);
+  EXPECT_TRUE(outcome.has_finished);
+  EXPECT_EQ(outcome.problems.size(), 2);
+  EXPECT_THAT(outcome.problems, Each(HasSubstr("west-")));
+  EXPECT_THAT(findings, IsEmpty());
+}
+
 }  // namespace
 }  // namespace tidemark::history
