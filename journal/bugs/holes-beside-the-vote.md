@@ -8,7 +8,7 @@ The first five were found [by reading](../reviews/changed-with-the-vote.md), and
 | N194 | A shard that a reload added can begin without the standby. Its emptied owner, beside an emptied etcd, took the standby's ignorance for proof that it was new. | Past the group's first config, such a disk needs both peers' answers, or a vote. | `ForgottenHandover.AnEmptiedOwnerOfAShardThat…` |
 | N195 | A lost `owners` file passed for an upgrade, so the node voted for the owner in its record. | Only shards that an earlier release last stored show an upgrade. | `ForgottenHandover.NorDoesOneThatHasLostOnlyItsVotes` |
 | N195 | `confirm --trust-etcd` overruled a vote for a later owner that the node could see. | Such a claim waits for a second voter. | `ForgottenHandover.AnOwnerThatVotedForItsHeir…` |
-| N193 | A handover by `confirm` rests on one vote. | None: see below. | |
+| N193 | A handover by `confirm` rests on one vote. | None: see below. | `KnownBug.AHandoverOnOneVoteOutlasts…` |
 | N198 | While a shard's third voter was away, `status` said that the shard would outlast its host. | It names the third voter as an obstacle. | `Voters.StatusSaysThatALossIsNotCovered…` |
 | N199 | A third voter with a full disk barred the handover, as each vote needed a new file. | Two files with room to spare, overwritten in turn. | `Voters.AThirdWithAFullDiskBarsNoHandover` |
 
@@ -31,5 +31,6 @@ Any other node of the site, or the standby, that has heard of the heir still sto
 |---|---|
 | No handover on one vote | A rack that takes an owner and its third would keep that mail down until a restore. |
 | An owner needs its local copy after each break of etcd | That is the power cut above. |
+| The heir first tells a second node, of either site | Running nodes hear of it as it is. The owner would have to wait for one of those, and cannot know which: after each power cut it would need them all. |
 
 So `confirm` says what must not be done, and the manual lists it among the assumptions.

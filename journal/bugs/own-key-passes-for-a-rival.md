@@ -6,3 +6,5 @@
 `Guard::is_by_another_run` takes a higher serial of an unknown run for a second disk, and has its own judged anew. Nothing is lost.
 
 **Not fixed.** That key's position was in the disk's own history, but so is that of a fresh copy of the disk, which must be given way to. Telling them apart needs the disk to remember its runs.
+
+**Test.** `KnownBug.AShardTakesNoKeyOfItsOwnEarlierRunForARivals`.

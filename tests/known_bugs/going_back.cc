@@ -1,5 +1,6 @@
 // Open bugs of commands that go back or change roles. test_open_commands.py says why each fails.
 #include "admin/detachment.h"
+#include "env/whole_file.h"
 #include "restore/rollback.h"
 #include "simulator/tests/scenario.h"
 
@@ -64,6 +65,24 @@ TEST(KnownBug, APromotedSiteWithOneCopyRollsBack) {
   ASSERT_OK(cluster.catch_up());
   cut_power(cluster, "east");
   ASSERT_OK(cluster.promote("west"));
+  restore::Meter meter;
+  SCOPED_TRACE("the promise");
+  EXPECT_OK(roll_back(cluster, meter));
+}
+
+TEST(KnownBug, APromotedSiteRollsBackBesideATrustedVolumeOfItsSecondCopy) {
+  Cluster cluster(1, {.east_nodes = 1, .shards = 1});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(keep_a_snapshot(cluster));
+  ASSERT_OK(cluster.catch_up());
+  cut_power(cluster, "east");
+  ASSERT_OK(cluster.promote("west"));
+  cluster.run_for(5s);
+  cluster.machine("west-1").kill();
+  ASSERT_OK(env::replace_file(cluster.machine("west-1").disk(),
+                              folder_of("s0") + "/trust-volume-s0.data", ""));
+  cluster.hosts().start("west-1");
+  cluster.run_for(10s);
   restore::Meter meter;
   SCOPED_TRACE("the promise");
   EXPECT_OK(roll_back(cluster, meter));

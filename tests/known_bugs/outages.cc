@@ -73,6 +73,45 @@ TEST(KnownBug, ARestoreAwaitsNoCutWhileTheStandInNeedsAWord) {
   EXPECT_LT((cluster.world().now() - began) / 1s, 20);
 }
 
-// `exports` prints those names while the owner starts or is silent.
+// East-1 holds a copy of the shard only once its site is the standby.
+TEST(KnownBug, ASourceRestartsUnaidedJustAfterTheStandbysEtcd) {
+  Cluster cluster(1, {.east_nodes = 2, .west_nodes = 1, .shards = 1});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  ASSERT_OK(cluster.promote("west"));
+  cluster.run_for(2s);
+  cut_power(cluster, "west");
+  cluster.hosts().start("east-1");
+  ASSERT_OK(cluster.rejoin("east"));
+  cluster.world().etcd("east").restart_all();
+  cluster.run_for(5s);
+  cluster.hosts().start("west-0");
+  cluster.run_for(20s);
+  SCOPED_TRACE("the promise");
+  EXPECT_TRUE(cluster.fresh_status("west").is_serving);
+}
+
+TEST(KnownBug, AShardTakesNoKeyOfItsOwnEarlierRunForARivals) {
+  Cluster cluster(1, {.shards = 1});
+  fake::Etcd& etcd = cluster.world().etcd("east");
+  const auto restart = [&] {
+    cluster.hosts().start("east-0");
+    cluster.run_for(8s);
+  };
+  ASSERT_OK(cluster.start(kLight));
+  cluster.run_for(3s);
+  const auto early = etcd.snapshot();
+  for (int run = 0; run < 5; ++run) restart();  // Each raises the key's serial.
+  const auto late = etcd.snapshot();
+  cluster.machine("east-0").kill();
+  etcd.roll_back(early);
+  restart();
+  const auto is_down = [&] { return !cluster.hosts().host("east-0")->open("s0.data"); };
+  ASSERT_FALSE(is_down());
+  etcd.roll_back(late);
+  SCOPED_TRACE("the promise");
+  EXPECT_FALSE(cluster.world().run_until(is_down, 20s));
+}
+
 }  // namespace
 }  // namespace tidemark::simulator

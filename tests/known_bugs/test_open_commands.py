@@ -46,3 +46,8 @@ def test_no_shard_is_promoted_on_an_idle_device_that_hangs(lab: Lab) -> None:
             assert "west-1" in uri
     finally:
         lab.slow("east-0")
+
+
+@shows("N180: a promoted site cannot roll back while its second copy has a trusted volume.")
+def test_a_promoted_site_rolls_back_beside_a_trusted_volume_of_its_second_copy() -> None:
+    check_scenario("APromotedSiteRollsBackBesideATrustedVolumeOfItsSecondCopy")
