@@ -98,23 +98,8 @@ class Errand {
     return desk_.try_etcd_from(nodes);
   }
 
-  // Of the shards whose nodes are away: how much the standby has yet to get, and has committed.
-  // Their last writes cross, however the other shards' backlogs grow.
-  std::pair<std::uint64_t, std::uint64_t> progress_of_stand_ins() const {
-    std::uint64_t backlog = 0, committed = 0;
-    for (const auto& [node, answer] : answers_.nodes) {
-      for (const proto::ShardStatus& shard : answer.shards()) {
-        if (!shard.is_stand_in()) continue;
-        backlog += shard.backlog_bytes();
-        committed += shard.committed_lsn();
-      }
-    }
-    return {backlog, committed};
-  }
-
   Status await_readiness() {
     std::uint64_t least_backlog = UINT64_MAX;
-    std::set<std::pair<std::uint64_t, std::uint64_t>> reached;
     Nanos deadline{};
     std::set<std::string> obstacles;  // A node that starts passes several.
     std::string told;
@@ -122,7 +107,6 @@ class Errand {
       TRY(look());
       bool has_progressed = status_.backlog_bytes < least_backlog;
       least_backlog = std::min(least_backlog, status_.backlog_bytes);
-      has_progressed |= reached.insert(progress_of_stand_ins()).second;
       std::string obstacle;
       for (const Move& move : plan_.moves) {
         if (has_begun(move)) continue;
@@ -131,6 +115,8 @@ class Errand {
         if (why.empty()) continue;
         obstacle = fmt::format("shard {} cannot be handed over, as {}", move.shard, why);
         has_progressed |= status_.local_copies.at(move.shard).is_catching_up();
+        // A lost host's last writes are committed only once the other hosts' backlogs have crossed.
+        has_progressed |= !place_of(move).is_serving && status_.state == status::State::kCatchingUp;
       }
       if (obstacle.empty()) return {};
       if (obstacles.insert(obstacle).second || has_progressed) deadline = desk_.now() + kPatience;

@@ -128,9 +128,9 @@ TEST_F(Move, OfALostHostWaitsWhileItsLastWritesCross) {
   cluster_->run_for(4s);
   cluster_->hosts().stop("east-0");
   const Nanos began = cluster_->world().now();
-  cluster_->world().after(18s, [&] { cluster_->network().between_sites().bytes_per_second = 0; });
+  cluster_->world().after(25s, [&] { cluster_->network().between_sites().bytes_per_second = 0; });
   EXPECT_EQ(move({{"east-0"}}), "");
-  EXPECT_GT(cluster_->world().now() - began, 18s);
+  EXPECT_GT(cluster_->world().now() - began, 25s);
 }
 
 TEST_F(Move, ThatIsRefusedEndsNoClient) {

@@ -10,6 +10,7 @@ using NewShard = testing::TestWithParam<int>;
 
 void expect_the_config_before_a_commit(Cluster& cluster, const config::Config& file, int phase) {
   Hosts& hosts = cluster.hosts();
+  cluster.run_for(15s);  // Until no channel is left that could still deliver a cut from before.
   cluster.edit(file);
   admin::Desk desk(cluster.console("east").env(), file, await_in(cluster.world()),
                    [](const std::string&) {});
