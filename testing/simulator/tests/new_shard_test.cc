@@ -10,7 +10,8 @@ using NewShard = testing::TestWithParam<int>;
 
 void expect_the_config_before_a_commit(Cluster& cluster, const config::Config& file, int phase) {
   Hosts& hosts = cluster.hosts();
-  cluster.run_for(15s);  // Until no channel is left that could still deliver a cut from before.
+  // A cut from before the reload may still be on its way, and is whole without the new volume.
+  const std::uint64_t before = hosts.node("east-0")->status({}).cuts().highest_number();
   cluster.edit(file);
   admin::Desk desk(cluster.console("east").env(), file, await_in(cluster.world()),
                    [](const std::string&) {});
@@ -18,7 +19,6 @@ void expect_the_config_before_a_commit(Cluster& cluster, const config::Config& f
   cluster.run_for(phase * 500ms);
 
   const auto committed = [&] { return hosts.node("west-0")->record().committed().number(); };
-  const std::uint64_t before = committed();
   cluster.network().heal_all();
   ASSERT_TRUE(cluster.world().run_until([&] { return committed() > before; }));
   const auto serial = [&](const char* node) {
