@@ -314,17 +314,19 @@ Status survive_a_lost_host(Mayhem& m, Callback<> once_healthy) {
   TRY(m.handover.is_done() ? await_health(cluster) : await_heirs(m));
   once_healthy();
   Callback<> mend_link = [] {};
-  if (has_a_third && m.handover.is_done() && m.random.chance(0.6)) {
+  // Without a third node, a handover needs the standby.
+  const bool keeps_the_standby = has_a_third && m.random.chance(0.4);
+  if (has_a_third && !keeps_the_standby && m.handover.is_done() && m.random.chance(0.6)) {
     mend_link = hamper_link(m);
     cluster.run_for(m.random.between(0s, 4s));
   }
   const std::string node = any_owner(m);
-  // Without a third node, a handover needs the standby.
-  const Loss parting = has_a_third ? cut_off_but_from_the_standby : die;
-  Callback<> bring_back =
-      lose(m, node, m.random.one_of({die, hang, hang_and_wake_cut_off, parting}));
+  const Loss loss = m.random.one_of({die, hang, hang_and_wake_cut_off});
+  Callback<> bring_back = lose(m, node, keeps_the_standby ? cut_off_but_from_the_standby : loss);
+  // A client stays connected to an owner that is only cut off.
   auto is_served = [&](const auto& part) {
-    return cluster.traffic().client(cluster.source(), part.first).is_ready();
+    return cluster.traffic().client(cluster.source(), part.first).is_ready() &&
+           cluster.oracle().last_server(cluster.oracle().epoch().number(), part.first) != node;
   };
   TRY(cluster.await(
       fmt::format("the shards of {} to be served elsewhere", node),
