@@ -65,3 +65,6 @@ An old owner that starts on an etcd which has forgotten the handover takes its w
 ## Tests
 
 The scenarios above, which all failed before, `RecentChanges.*`, `AnHeirsList.*`, `Lossless.FollowsABurstThatWasNeverAnswered` and `tests/hosts/test_cut_off_owner.py`.
+
+Random runs have the strike `cut-an-owner-off`, and lose hosts in that way. With the outbox's fault put back, 80 seeds still passed: the wait for a new owner had ended at once, since a
+client stays connected to an owner that is only cut off. It now asks who serves. Of eight seeds that begin with that loss, three then fail with the fault, and none without.
