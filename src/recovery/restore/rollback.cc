@@ -52,12 +52,7 @@ class Rollback {
     TRY(check_copies_agree(compared));  // The question may have been open for long.
     if (needs_standby_) TRY(desk_.try_etcd_from(nodes));  // Or else nothing is stopped.
     TRY(events.stop_engines(nodes));
-    TRY(order_all([&](const Part& part, proto::Request& request) {
-      request.mutable_halt()->set_epoch(plan_.epoch);
-      for (const config::Volume& volume : part.plan.volumes) {
-        *request.mutable_halt()->add_volumes() = part.plan.seen.at(volume.name);
-      }
-    }));
+    TRY(halt());
     if (is_split(plan_)) {
       TRY(await_commit());
       TRY(check_no_write_is_lost(desk_, plan_));
@@ -148,15 +143,37 @@ class Rollback {
     });
   }
 
+  static void give(Part& part, const proto::Request& request, const auto& done) {
+    part.source.ask(request, {}, [&part, done](const Result<proto::Reply>& reply) {
+      if (reply) part.journal_end = std::max(part.journal_end, reply->journal_end());
+      done(reply);
+    });
+  }
+
   Status order_all(const std::function<void(const Part&, proto::Request&)>& fill) {
     return for_each([&](Part& part, const auto& done) {
       proto::Request request;
       fill(part, request);
-      part.source.ask(request, {}, [&part, done](const Result<proto::Reply>& reply) {
-        if (reply) part.journal_end = std::max(part.journal_end, reply->journal_end());
-        done(reply);
-      });
+      give(part, request, done);
     });
+  }
+
+  // It hears every node out. A halt that came after the command's end would cut off the engines
+  // that had started again.
+  Status halt() {
+    const auto outcome = std::make_shared<Status>();
+    TRY(for_each([&](Part& part, const auto& done) {
+      proto::Request request;
+      request.mutable_halt()->set_epoch(plan_.epoch);
+      for (const config::Volume& volume : part.plan.volumes) {
+        *request.mutable_halt()->add_volumes() = part.plan.seen.at(volume.name);
+      }
+      give(part, request, [outcome, done](const Result<proto::Reply>& reply) {
+        if (!reply && *outcome) *outcome = std::unexpected(reply.error());
+        done();
+      });
+    }));
+    return *outcome;
   }
 
   history::Answers ask(const history::Lines& lines, const history::proto::Request& request,

@@ -67,6 +67,25 @@ TEST(SplitRollback, TheNextUndoHasTheWritesToTheVolumeThatHadNotBegun) {
   EXPECT_TRUE(rig.read("east") == wanted);
 }
 
+// Or else engines that start on its word are cut off by a halt that is still on its way.
+TEST(SplitRollback, SaysThatNothingWasChangedOnlyOnceEachHostHasAnsweredItsHalt) {
+  Damaged rig(1);
+  ASSERT_OK(rig.prepare());
+  bool has_woken = false;
+  rig.stop_engines = [&] {
+    rig.cluster().network().reset("east-2");
+    rig.run_for(500ms);
+    rig.cluster().machine("east-1").pause();
+    rig.cluster().world().after(500ms, [&] {
+      rig.cluster().machine("east-1").resume();
+      has_woken = true;
+    });
+    return Status{};
+  };
+  ASSERT_THAT(refusal_of(rig.run("good")), HasSubstr("nothing was changed: s2 on east-2"));
+  EXPECT_TRUE(has_woken);
+}
+
 TEST(SplitRollback, WithNoWriteSinceItIsUndoneAtOnce) {
   Damaged rig(3);
   ASSERT_OK(rig.prepare());
