@@ -18,7 +18,7 @@ LABS_APART ?= $(shell echo $$(( $(CORES) < 4 ? 1 : $(CORES) / 4 )))
 LABS ?= $(shell echo $$(( $(CORES) < 2 ? 1 : $(CORES) * 5 / 8 )))
 FUZZ_SECONDS ?= 20
 UNIT_SECONDS ?= 600
-AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env=ASAN_OPTIONS,UBSAN_OPTIONS,TSAN_OPTIONS)
+AS_ROOT := $(if $(filter 0,$(shell id -u)),,sudo --preserve-env=ASAN_OPTIONS,UBSAN_OPTIONS,TSAN_OPTIONS,STEAL_PATIENCE)
 COMPILE = cmake --build $(BUILD) --parallel $(CORES)
 
 .PHONY: programs everything configured released demo package test test-unit test-system \

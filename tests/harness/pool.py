@@ -12,10 +12,12 @@ from xdist.workermanage import WorkerController
 
 from .memory_disk import memory_disk
 from .needs import NEEDS
+from .steal import StealWatch
 
 OWN_CORES = 4
 DURATIONS = Path(__file__).with_name("durations.txt")
 SECONDS, GUEST_SECONDS = 25, 180  # For a test that is not recorded.
+STEAL_WATCH = StealWatch(float(os.environ.get("STEAL_PATIENCE", 0)))
 
 
 def function_of(test: str) -> str:
@@ -91,6 +93,13 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
         has_guest = "guest" in getattr(item, "fixturenames", ())
         return durations.get(function_of(item.nodeid), GUEST_SECONDS if has_guest else SECONDS)
     items.sort(key=seconds, reverse=True)
+
+
+@pytest.hookimpl(hookwrapper=True, tryfirst=True)  # Before the test's time limit begins.
+def pytest_runtest_protocol(item: pytest.Item) -> Iterator[None]:
+    if item.get_closest_marker("own_cores"):
+        STEAL_WATCH.wait_for_calm()
+    yield
 
 
 @pytest.fixture(autouse=True)
