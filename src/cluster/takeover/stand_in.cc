@@ -1,5 +1,7 @@
 #include "takeover/stand_in.h"
 
+#include <algorithm>
+
 #include "base/rules.h"
 
 namespace tidemark::takeover {
@@ -41,6 +43,10 @@ bool StandIn::follow(const Shard& shard) {
       shard.local_copy != shard_.local_copy || has_rejoined(shard) != has_rejoined_) {
     return false;
   }
+  // With one source copy, only wholly new nodes show a rejoin's end. What a second copy has
+  // acknowledged must not pass for the other site's.
+  const auto& nodes = shard.standby_nodes;
+  if (std::ranges::find_first_of(nodes, shard_.standby_nodes) == nodes.end()) return false;
   if (shard.standby_nodes != shard_.standby_nodes) to_standby_.aim_at(shard.standby_nodes);
   if (shard.peers != shard_.peers) {
     to_standby_.set_carriers(shard.peers);

@@ -121,6 +121,33 @@ TEST(HandoverBeforeTheRejoin, NoStepOfItPassesTheHeirsCutOffAsTheOtherSites) {
   EXPECT_TRUE(rig.world().run_until(is_served_by_the_heir, 3s));
 }
 
+TEST(StandInThroughTheRejoin, NeverPassesASecondCopysCutOffAsTheOtherSites) {
+  Promoted rig(with([](auto& shape) { shape.source_copies = 1; }));
+  ASSERT_OK(rig.Cluster::start(simulator::kLight));
+  rig.run_for(2s);
+  simulator::cut_power(rig, "east");
+  ASSERT_OK(rig.promote("west"));
+  ASSERT_OK(rig.await_commits());
+  rig.hosts().start_the_dead();
+  rig.run_for(3s);
+  rig.machine("west-2").kill();
+  ASSERT_OK(rig.await_commits());
+  rig.network().between_sites().delay = {150ms, 150ms};  // The second copies stay ahead.
+  rig.console("east").begin_rejoin();
+  auto has_shown_a_commit = [&] {
+    bool has_shown = false;
+    for (const char* node : {"west-0", "west-1"}) {
+      const admin::proto::NodeStatus status = rig.hosts().node(node)->status({});
+      for (const auto& part : status.shards()) {
+        EXPECT_LE(part.committed_cut(), rig.oracle().committed_cut());
+        has_shown |= part.is_stand_in() && part.committed_cut() != 0;
+      }
+    }
+    return has_shown;
+  };
+  EXPECT_TRUE(rig.world().run_until(has_shown_a_commit, 30s));
+}
+
 // an-heir-finds-the-rejoin
 TEST(HandoverBeforeTheRejoin, OfEveryShardIsNewsToASiteThatWasFencedEarlier) {
   Promoted rig(with([](auto& shape) { shape.shards = 1; }));
