@@ -88,6 +88,8 @@ class Copy {
   wire::SiteRecord record;
   bool is_informed = false;     // As in Situation.
   std::uint64_t served_in = 0;  // The last epoch in which this process served or promoted it.
+  // The epoch that names this node, and in which this process has promoted it but not started it.
+  std::uint64_t first_owner_in = 0;
   std::uint64_t epoch_without_rollback = 0;  // By an operator's order.
   std::optional<LastWords> last_words;
 

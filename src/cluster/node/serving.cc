@@ -66,6 +66,7 @@ Status Serving::start(const backlog::Folder& backlog, bool is_just_promoted) {
                : is_unnoted     ? Past::kNeverNoted
                                 : Past::kAny,
        .has_run_all_along = copy_.served_in == copy_.epoch(),
+       .is_first_owner = std::exchange(copy_.first_owner_in, 0) == copy_.epoch(),
        .is_newcomer = is_newcomer,
        .owed = std::move(owed),
        .bar = [this] { return bar_to_handover(); }},

@@ -217,16 +217,17 @@ void Shard::end_switching() {
 void Shard::serve_promoted() {
   const bool is_current = disk.state().served_epoch() == epoch();
   if (is_current) served_in = epoch();
+  // Another node may take itself for the home of a shard that the epoch does not name, so etcd must
+  // decide between them. An epoch of 0.1.0 names no home, and has no warrant.
+  const wire::Epoch& terms = record.epoch();
+  const bool is_sole_owner = terms.owners().contains(shard.name) || terms.warrant().empty();
+  if (is_current && is_sole_owner) first_owner_in = epoch();
   const auto backlog = disk.take_backlog(backlog_to_ship(epoch(), Lsn{disk.state().epoch_begin()}));
   // One that the promoted cut lacks has no layout to keep, so it starts on the configured one.
   if (!is_current || !backlog || !wire::began_with(record.epoch(), shard.name)) {
     become<Idle>({});
     return settle_soon();
   }
-  // Another node may take itself for the home of a shard that the epoch does not name, so etcd must
-  // decide between them. An epoch of 0.1.0 names no home, and has no warrant.
-  const wire::Epoch& terms = record.epoch();
-  const bool is_sole_owner = terms.owners().contains(shard.name) || terms.warrant().empty();
   const Status started = become<Serving>({}).start(*backlog, is_sole_owner);
   if (!started) fail_with(started.error());
 }

@@ -55,7 +55,7 @@ Result<std::unique_ptr<Primary>> Primary::start(env::Env env, store::Store& stor
   self->site_ = &site;
   self->folder_ = options.folder;
   self->bar_ = options.bar;
-  self->is_just_promoted_ = options.past == StartCheck::Past::kJustPromoted;
+  self->is_first_owner_ = options.is_first_owner;
   self->terms_ = terms_of(options.shard, site.epoch());
   auto secret =
       env.network.secret_for(fmt::format("vouch {} {}", site.epoch().number(), options.shard.name));

@@ -22,6 +22,7 @@ class Primary {
     const backlog::Folder& backlog;
     StartCheck::Past past = StartCheck::Past::kAny;
     bool has_run_all_along = false;
+    bool is_first_owner = false;  // Nobody has served it in this epoch, so it has no heir.
     std::function<bool()> is_newcomer;
     mirror::proto::Note owed;          // As in StartCheck, like on_short.
     std::function<std::string()> bar;  // Why it may not be handed over for now, or the empty text.
@@ -152,7 +153,7 @@ class Primary {
   bool long_write_waits_ = false;
   bool is_sealing_ = false;
   bool is_handing_over_ = false;
-  bool is_just_promoted_ = false;  // Until it has a guard.
+  bool is_first_owner_ = false;  // Until it has a guard.
   std::shared_ptr<Frontend> frontend_;
   std::unique_ptr<env::Timer> stop_timer_;
   Lifetime lifetime_;

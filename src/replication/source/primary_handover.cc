@@ -52,7 +52,7 @@ mirror::proto::HeirTerms Primary::heir_terms() const {
 }
 
 bool Primary::may_have_an_heir() {
-  if (std::exchange(is_just_promoted_, false)) return false;
+  if (std::exchange(is_first_owner_, false)) return false;
   // A blank disk is cleared only if nobody, the standby included, has heard of a write.
   const bool is_added = store_.head() == Lsn{} && !start_check_->has_started_unheard();
   const bool may_be_emptied = start_check_->may_have_begun_elsewhere() &&

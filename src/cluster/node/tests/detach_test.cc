@@ -75,6 +75,20 @@ TEST_P(Detach, TheOthersGoOnAndAPromotionWithholdsWholeDatabases) {
   EXPECT_FALSE(group->open("west", "s1.data"));
 }
 
+TEST_P(Detach, APromotionAwaitsNoVoteOfTheDeadSite) {
+  group.emplace(GetParam(), simulator::Shape{.east_nodes = 3, .shards = 3, .source_copies = 2});
+  group->file.mirrors = config::Mirrors::kOff;
+  ASSERT_OK(group->start_all());
+  group->world.machine("east-1").kill();
+  group->world.run_for(5s);
+  ASSERT_OK(detach(true));
+  ASSERT_OK(group->await_commit());
+  ASSERT_OK(group->fail_over());
+  admin::Desk desk = group->desk();
+  ASSERT_OK(admin::attach(desk, "west", {"s1"}, true));
+  EXPECT_OK(group->open("west", "s1.log"));
+}
+
 TEST_P(Detach, ThatStallsLeavesALaterEpochAlone) {
   ASSERT_NO_FATAL_FAILURE(lose_a_host(false));
   admin::Desk desk = group->desk();
