@@ -83,7 +83,10 @@ TEST_F(LastingSnapshot, IsNotReplacedAfterBothCopiesOfAShardHaveLostIt) {
 
 TEST_F(LastingSnapshot, ARepeatedCreationConfirmsOneThatIsWhole) {
   std::optional<SnapshotStatus> whole;
-  for (Nanos delay = 1ms; !whole; delay += delay / 32) {
+  // Seeks the moment at which the snapshot is whole, and the command has yet to confirm it.
+  Nanos delay = 1ms;
+  for (int tries = 0; !whole; ++tries) {
+    ASSERT_LT(tries, 2000);
     ASSERT_LT(delay, 2s);
     std::ignore = rig.remove("again");
     {
@@ -94,6 +97,8 @@ TEST_F(LastingSnapshot, ARepeatedCreationConfirmsOneThatIsWhole) {
     rig.run_for(100ms);
     const auto left = rig.snapshots().find("again");
     if (left && left->about.is_unconfirmed() && left->lacking_shards.empty()) whole = *left;
+    const bool was_too_late = left && !left->about.is_unconfirmed();
+    delay += was_too_late ? -delay / 32 : delay / 32;
   }
   expect_name_taken(*whole);
   lose_the_lists_of("s1");
