@@ -27,11 +27,13 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Failing over between etcd members](decisions/etcd-client.md)
 - [A key is evidence only if most of etcd has run without a break since it was written](decisions/etcd-continuity.md)
 - [Wake-ups on the way of a write](decisions/event-loop.md)
+- [The pace at which a new copy is filled](decisions/fill-pace.md)
 - [Folding, and cycles by reference](decisions/folding.md)
 - [Shutting earlier releases out](decisions/formats.md)
 - [Cuts that no sick host holds up](decisions/grid.md)
 - [The group holds its config](decisions/group-config.md)
 - [Handing a shard over](decisions/handover.md)
+- [Healing: the copies of a node that stays away are rebuilt with no command](decisions/healing.md)
 - [Asking the second mirror, and going alone](decisions/hedging.md)
 - [An heir ships what the standby lacks](decisions/heir-ships.md)
 - [Drills, verify and history](decisions/history.md)
@@ -158,6 +160,8 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 ## Bugs
 
 - [A handover waited for the leader's next look](bugs/a-handover-waited-for-the-next-look.md)
+- [N205: the move of a copy delayed a handover, or prevented it](bugs/a-move-delays-a-handover.md)
+- [A node that had just started refused every named key (N250)](bugs/a-starting-node-refused-named-keys.md)
 - [A test missed the overwriting that it waited for](bugs/a-test-missed-the-overwriting.md)
 - [A shard that a reload added waited for all three of its voters](bugs/added-shard-awaits-all-voters.md)
 - [An added volume barred a rollback to before it (N106)](bugs/added-volume-bars-a-rollback.md)
@@ -181,6 +185,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A checkpoint gave up a page of checksums that could still be had](bugs/checkpoint-gives-up-a-checksum-page.md)
 - [`status` lost the nodes of 0.1.0 in a half-upgraded group](bugs/command-introduced-itself-twice.md)
 - [Commands stop databases, and then wait for etcd (N78)](bugs/commands-stop-mail-without-etcd.md)
+- [Four commands that misjudged what they saw](bugs/commands-that-misjudged.md)
 - [A comparison on a full source left writes out of the standby's image](bugs/comparison-on-a-full-source.md)
 - [A standby copy lacked writes, passed for current, and was promoted](bugs/comparison-overtakes-batches.md)
 - [A neighbour that was being struck out delayed a write](bugs/complaining-neighbour-delays-a-write.md)
@@ -206,6 +211,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [0.2.0 opened an upgraded disk, and served half a rollback (N154)](bugs/earlier-release-opens-an-upgraded-disk.md)
 - [N156: what the oracle excused beside a rollback](bugs/excuses-beside-a-rollback.md)
 - [Expired certificates gave two false reports (N128)](bugs/expired-certificates-misreported.md)
+- [`exports` was late to name an heir (N251)](bugs/exports-was-late-to-name-an-heir.md)
 - [A first copy waited 5 s at each bad block (K55)](bugs/first-copy-waits-at-each-bad-block.md)
 - [A restore took a copy's first image for none (N143)](bugs/first-image-taken-for-none.md)
 - [The deployment page's third step hung on the first host](bugs/first-start-hangs-systemctl.md)
@@ -255,6 +261,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [`status` promised handovers that a lost host did not get (N21, N98)](bugs/handover-promised-before-mirrors.md)
 - [After a handover at a promoted site, split databases stayed down](bugs/heir-asks-anew-at-each-commit.md)
 - [N157: an heir that was still applying trims never served](bugs/heir-hangs-after-many-trims.md)
+- [N225: a promoted site showed a lag though the other site had nothing](bugs/heir-shows-its-own-cut.md)
 - [A full history passed `history.size` between two checks](bugs/history-passes-its-size.md)
 - [Seven holes beside the vote](bugs/holes-beside-the-vote.md)
 - [`qemu-img convert` of an export left out flushed writes](bugs/holes-inside-a-sector.md)
@@ -307,6 +314,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [With one host left behind, no database was backed up](bugs/left-behind-host-bars-the-backup.md)
 - [Local copies were neither verified nor reported (N20, K24)](bugs/local-copies-go-unchecked.md)
 - [A local copy gets an added volume only as fast as the link](bugs/local-copy-waits-for-the-link.md)
+- [N204: a node that heard of a lock before an earlier removal refused that config](bugs/lock-overtakes-a-removal.md)
 - [A volume that a promotion lost came back blank under its old export name](bugs/lost-volume-keeps-its-name.md)
 - [The manual was wrong, silent or at odds with itself (N54)](bugs/manual-at-odds-with-itself.md)
 - [A volume with many holes backed up slowly (N169)](bugs/many-holes-back-up-slowly.md)
@@ -354,7 +362,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An old export name opened on other data](bugs/old-export-names-open-on-other-data.md)
 - [A refused start on an old data folder zeroed an adopted volume](bugs/old-folder-zeroes-adopted-volume.md)
 - [A replaced host shrank a volume of the standby's image](bugs/old-host-shrinks-the-image.md)
-- [N212: a cut-off owner ships past its seal to the other standby copy](bugs/old-owner-ships-past-its-seal.md)
+- [N212: a cut-off owner ships past its seal, and copies are levelled by position alone](bugs/old-owner-ships-past-its-seal.md)
 - [One bad block ends a shard's salvage](bugs/one-bad-block-ends-the-salvage.md)
 - [One shard's early hang-up hid a link that drops large packets](bugs/one-early-hang-up-hides-a-black-hole.md)
 - [One fault in the file of mark keys lost keys, and brought the public one](bugs/one-file-of-mark-keys.md)
@@ -378,6 +386,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [After the upgrade, `attach` served half a rollback that 0.2.0 had promoted (N105)](bugs/promoted-half-rollback-of-0.2.0.md)
 - [A promoted site cannot roll back until the rejoin (N83)](bugs/promoted-site-cannot-roll-back.md)
 - [N159: a promoted site made no snapshots, points or backups](bugs/promoted-site-keeps-no-past.md)
+- [N265: a promotion waited for a vote of the dead site](bugs/promotion-awaited-a-dead-voter.md)
 - [A promotion in the middle of a handover left no salvage](bugs/promotion-in-mid-handover.md)
 - [After a promotion, a damaged owner overwrote its sound second copy with marks](bugs/promotion-marks-the-second-copy.md)
 - [A second promotion on an empty etcd dropped all that the first had answered (K19)](bugs/promotion-repeats-on-an-empty-etcd.md)
@@ -462,6 +471,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [`restore` served an image that was a whole epoch old](bugs/restore-takes-a-copy-that-slept.md)
 - [`restore` waited for as long as another shard's backlog fell, though no cut could come](bugs/restore-waits-for-a-stand-in-that-cannot-ship.md)
 - [A restored heir served under the old owner's export names](bugs/restored-heir-has-the-old-owners-names.md)
+- [N202: a revoked node that its peers cut off first never heard of it](bugs/revoked-node-never-hears.md)
 - [After a failback, a rollback could neither finish nor be undone (N120)](bugs/rollback-after-a-failback.md)
 - [A rollback blocked another host's restore, and a reload left it with no way on](bugs/rollback-meets-restore-and-reload.md)
 - [A rollback past a growth erased data that its plan did not count](bugs/rollback-past-a-growth.md)
@@ -553,6 +563,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A trim on a device that cannot zero stopped the shard's writes (N34)](bugs/trim-of-a-plain-device.md)
 - [A trusted volume went back to its old content at a move](bugs/trusted-volume-goes-back-at-a-move.md)
 - [Two cuts with one number were called promotable](bugs/two-cuts-with-one-number-called-promotable.md)
+- [N213: a restore took over a minute, in two waits for writes that could not come](bugs/two-waits-of-a-restore.md)
 - [U4: `attach --even-if-mixed` served half a database](bugs/u04-even-if-mixed.md)
 - [U6: changes of role block the loop (partly mended)](bugs/u06-role-changes-block-the-loop.md)
 - [U8: shared blocks, too little to free, and devices of other sizes](bugs/u08-space-and-sizes.md)

@@ -8,14 +8,12 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N212 | An owner that is cut off from its site, but reaches the standby, can [ship past its seal to the other copy](old-owner-ships-past-its-seal.md). After the handover, that copy's committed image is wrong. | None yet: seed 9200016 of cfa9821b `--with moves` |
-| N177 | By reading: a host that missed the reload [ships under its old hello](cuts-outrun-a-new-shard.md) after its database gained a volume in another old shard. If that shard is left behind and the source is lost before the host polls, the rest passes for whole. | None yet |
 | N149 | Where clients write, as on a promoted site, [a full disk](full-disk-ends-a-snapshot.md) still ends the oldest named snapshot on that copy, even a locked one, since writes may not wait for it. | None: it is the chosen trade |
 | K26 | Under a plain name, [a dead client's delayed write](../decisions/who-may-write.md) can still land through a proxy, if its successor is behind one too, has only read or has left. The node cannot tell, and `@exclusive` ends it. | None: no fix can exist |
 | K16 | [Another group's folder](shard-of-another-group-is-promoted.md) passes if nobody who answers contradicts it: one from before the upgrade, or a promoted trial's beside an empty etcd. | None yet |
 | K10 | A site's only machine, or a host that was told `confirm`, [answers unnoted](../decisions/receipts.md), so a reset to a disk snapshot loses its writes. A site's only node can lose 3 s. | None: no fix can exist |
-| N153 | A deposed source can still be [confirmed by a standby that has forgotten](w33-unconfirmed-source.md): through an old disk beside an emptied etcd, or if the source's etcd was emptied too. | None yet |
-| N193 | By reading: [a handover by `confirm`](holes-beside-the-vote.md) rests on one vote. If the heir then dies and etcd is put back, the other two voters let the old owner serve without the heir's writes. | None: it is the chosen trade |
+| N153 | A deposed source can still be [confirmed by a standby that has forgotten](w33-unconfirmed-source.md), through an old disk beside an emptied etcd. | `AnOldDiskAndAnEmptiedEtcdConfirmNoDeposedSource` |
+| N193 | [A handover by `confirm`](holes-beside-the-vote.md) rests on one vote. If the heir then dies and etcd is put back, the other two voters let the old owner serve without the heir's writes. | `AHandoverOnOneVoteOutlastsItsHeirAndABackupOfEtcd` |
 | K18 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) within one cut break the order. No fix can exist. | `test_clock_faults_that_cancel_break_no_order`, whose seeds show it only on some commits |
 | K17 | `restore --yes` and `rollback` [keep other databases' writes](w35-restore-and-dependent-writes.md) that depended on the lost ones. No fix can exist. | `test_a_rollback_keeps_the_order_across_databases` |
 
@@ -30,8 +28,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 
 | Id | Bug | Test |
 |---|---|---|
-| N174 | Small wrong reports. `move` of a dead host gives up after 10 s in a backlog, though the manual says that it waits. `drill start --at` lists volumes that were added later. | None yet |
-| K64 | `exports` may give [a refused name](reload-leaves-a-copy-behind.md) just after a lossy restore, if the source's etcd is silent too. | None yet |
+| K64 | `exports` may give [a refused name](reload-leaves-a-copy-behind.md) just after a lossy restore, if the source's etcd is silent too. It warns of that. | None: it is the chosen trade |
 
 ## Security
 
@@ -40,7 +37,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K31 | [Any node's key](k31-any-nodes-key-writes-etcd.md) can write its site's etcd, even once it is revoked: stall or falsify commits, cause a handover, or cancel a switchover. | `test_a_nodes_key_cannot_delete_its_sites_records` |
 | K30 | [The key of marks](one-file-of-mark-keys.md#what-is-left-of-k30) follows from `ca.crt` in a group that ran format 2, or has a node with no `marks.secret`. Crafted content then makes a write fail. | `test_a_group_that_had_no_secret_takes_any_write` |
 | K32 | A node that has no config yet, or an empty disk, still believes [an unsigned epoch](e01-a-nodes-key-began-an-epoch.md). | None yet |
-| N202 | A [revoked node](../decisions/keys-and-roles.md) that the command cannot reach, and that its peers cut off first, still reaches etcd. It can then take writes that no other node gets. | None yet |
+| N202 | A [revoked node](revoked-node-never-hears.md) that the command cannot reach answers alone for the seconds until it reads that in etcd. A site's only node may never hear of it. | None |
 | K33 | A reader under a volume's plain name that is killed [ends a TCP engine](../decisions/who-may-write.md) which then overwrites what it read. `@exclusive` ends that. | None yet |
 
 ## Mail is down
@@ -55,18 +52,16 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K35 | By reading, a reload that removes a shard [waits on the loop](u06-role-changes-block-the-loop.md) for its store's jobs. A copy that takes an adopted file reads a folder there. All the node's shards wait, for ever on a hung disk. | `test_a_copy_takes_an_adopted_file_off_the_loop` |
 | K37 | With the link down, writes wait for `confirm` after the whole site restarts. That must stay: it may have been deposed. | None: no fix can exist |
 | K36 | A host's requests wait if both its mirrors and the source's etcd are down, even while the link is up. | `test_a_host_writes_without_its_mirrors_and_etcd` |
-| K63 | There is no handover in a site of two nodes while the link is down or behind. A dead host's copies are made anew only by `drain`. | None yet |
+| K63 | There is no handover in a site of two nodes while the link is down or behind. | None yet |
 | K44 | A node's crash within [the freeze of a growth](growth-hangs-the-mapper.md) gives that kernel device errors instead of a pause. | `test_a_device_waits_through_a_crash_as_it_grows` |
 | K43 | A node that 0.1.0 started on an empty disk, and that was stopped at once, [waits for the file that its log names](upgrade-with-a-lost-disk.md) after the upgrade, and is not called lost. | `test_a_disk_that_was_lost_just_before_the_upgrade_is_called_lost` |
 | K42 | [Sixty hosts that start on four cores](g08-redial-storm.md) take over 2 min. | `test_sixty_hosts_start_on_four_cores` |
-| N178 | A switchover to a standby that [waits for disk space](../reviews/attacks-on-full-disks-and-upgrades.md) stops all writes for 20 s, and is called off. It looks only at the state, which is `streaming` until a journal is full. | None yet |
-| N179 | A source that restarts as a whole can [need `confirm`](w33-unconfirmed-source.md) for no reason, if the standby's etcd has just restarted and one of its nodes holds no shard. | None yet |
-| N184 | If etcd is put back to a key that an earlier run of the same disk wrote, the shard [takes that for a rival's](own-key-passes-for-a-rival.md), and starts again. Requests under way fail. | None yet |
+| N179 | A source that restarts as a whole can [need `confirm`](w33-unconfirmed-source.md) for no reason, if the standby's etcd has just restarted and one of its nodes holds no shard. | `test_a_source_restarts_unaided_just_after_the_standbys_etcd` |
+| N184 | If etcd is put back to a key that an earlier run of the same disk wrote, the shard [takes that for a rival's](own-key-passes-for-a-rival.md), and starts again. Requests under way fail. | `test_a_shard_takes_no_key_of_its_own_earlier_run_for_a_rivals` |
 | N185 | A node that is paused as it starts can run out of patience with a peer that starts in the same instant, and stop a shard until it is restarted. It was seen in one seed. | None yet |
 | N188 | In one seed, a client lost its volume just after a third `rollback` had ended with "nothing was changed". It is not traced. | None: seeds move with the code |
 | N192 | Seed 57002177 `--with moves` stalls a request in a site of two, after etcd went back, with the other node's disk hung and the link down. It may be [the vote's price](../decisions/votes.md), and is not traced. | None: seeds move with the code |
 | N203 | If etcd forgets a seal at a promoted site, and the owner then loses power while its only neighbour is down, it starts without the sealed tail. Its second copy has that, so the shard stops as old and needs `restore`. | None yet: seed 7400023 of e546d8ea |
-| N205 | A stand-in starts again when a move changes the standby's copies of its shard, which can delay a handover past its time. It was read from one seed's log. No random run holds a handover to that time during a move. | None yet |
 | N206 | In one starved run of `test_a_host_that_is_very_far…`, a node's process ended with no log line. Twelve more runs did not repeat it. | None |
 | N211 | [Three alarms](../reviews/promise-check-of-0.3.0.md) on starved machines are not traced: a mapped device whose read never succeeded after a crash in a growth, split databases that stayed down for 20 s after a handover at a promoted site, and an export that was refused after random kills and moves. | None |
 | N197 | In an upgrade from 0.2.1 with local copies, the first source host serves nothing until a second of its voters is upgraded. It used to serve at once. | `test_nodes_upgrade_one_at_a_time_under_load`, an ordinary test that now expects the wait |
@@ -80,13 +75,10 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N83 | With one standby copy, [a promoted site cannot roll back](promoted-site-cannot-roll-back.md) a served database until the rejoin. | `test_a_promoted_site_with_one_copy_rolls_back` |
 | N138 | After a switchover, `rollback` is refused past [a volume that 0.2.0 added](rollback-past-an-older-addition.md). | `test_a_volume_that_an_earlier_release_added_bars_no_rollback` |
 | K41 | `promote` can choose [a copy whose device hangs](promote-picks-hung-volumes.md) while nothing is to be written to it. | `test_no_shard_is_promoted_on_an_idle_device_that_hangs` |
-| K45 | [`restore`](g10-restore-under-moving-cuts.md) waits 30 to 75 s for a cut that cannot come, for a detached shard or while a stand-in needs `confirm`. By reading, it gives up if commits keep moving. | `test_the_restore_of_a_detached_shard_awaits_no_cut`, `test_a_restore_awaits_no_cut_while_the_stand_in_needs_a_word` |
-| N180 | A promoted site refuses `rollback` while its second copy has [a trusted volume](../reviews/attacks-on-trusted-copies.md) that was never compared. By reading, that lasts until the rejoin. The fix of N71 brought this. | None yet |
-| N181 | `verify` skips the local copy, and exits 1, if the standby answers the operator but not the source. | None yet |
+| K45 | [`restore`](g10-restore-under-moving-cuts.md) waits 30 to 75 s for a cut that cannot come, for a detached shard or while a stand-in needs `confirm`. By reading, it gives up if commits keep moving. Without `--yes` it waits 5 s if the stand-in is stuck. | `test_the_restore_of_a_detached_shard_awaits_no_cut`, `test_a_restore_awaits_no_cut_while_the_stand_in_needs_a_word` |
+| N180 | A promoted site refuses `rollback` while its second copy has [a trusted volume](../reviews/attacks-on-trusted-copies.md) that was never compared. By reading, that lasts until the rejoin. The fix of N71 brought this. | `test_a_promoted_site_rolls_back_beside_a_trusted_volume_of_its_second_copy` |
 | N176 | If the source dies in a reload that adds a shard, `salvage` later exits 1 for good, awaiting writes that this shard never took. It was seen twice. | None yet |
-| N204 | By reading, a source node that hears of a lock before an earlier removal refuses that config until it restarts. | None yet |
-| N207 | A copy that is moved off a dead host amid a rejoin never finishes its salvage. Nothing is deleted, and `status` says so. | None yet: seed 3050 of 1b53d7a2 `--with copy-moves` |
-| N213 | Two seeds of cfa9821b `--with rollback` leave the operator stuck, and are not traced. In 9300069 a shard never ships, as "the standby is storing the list of volumes". In 9300141 a promoted shard's lost disk is never restored. | None: seeds move with the code |
+| N207 | A copy that is moved off a dead host amid a rejoin never finishes its salvage. Nothing is deleted, and `status` says so. | `DepartedCopy.*`, ordinary tests that it keeps the writes |
 | N173 | It does not build on Debian 13. | None yet |
 
 ## The recovery point stands still
@@ -121,6 +113,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N159 | A promoted site [makes no point or snapshot](promoted-site-keeps-no-past.md) of a shard whose second copy is down. | None yet |
 | N162 | A copy that an earlier release or `target_copies = 1` gave up keeps its disk, and nothing names it. | None yet |
 | K22 | With `source_copies = 1`, [a rebuilt source node](source-snapshot-on-one-copy.md) regains no second copies of snapshots or points. `status` warns of it. | `RegainedAtASource.NotByACopyThatIsNotFedAndTheStatusSaysSo`, an ordinary test of the warning |
+| N245 | [Healing leaves out](../decisions/healing.md#what-is-left) a shard whose two standby copies are both gone, a node that answers with a failed disk, and the third voters of a site of two. | None yet |
 
 ## Gaps in the tests
 
@@ -133,6 +126,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
 | K75 | Looser than they were: the simulator skips its check of a disaster beside a standby node that cannot run and an etcd that has restarted, and its check of recovery if everything has forgotten the last promotion. No test has a slow unmirrored host that asks its peers for receipts, or shows that a repair mends a point. `restore-backup`, freezes and writes of over a quarter of the journal are in no random run. etcd 3.5 was not tried. |
 | K76 | [Ten tests are looser](../reviews/changed-with-the-vote.md) since the lane, the new cut and the vote. One steps round a turn just after the start that gets no point of the history. |
-| K78 | If a reload that removes a volume is under way as its database moves, the oracle does not expect the rest of that database to be renamed. Seed 7200030 of 3f80fe01 failed for that. No random run has a bandwidth cap, or uses keys, limits, locks or rounds. [Five tests are looser](../reviews/promise-check-of-0.3.0.md#tests-that-changed), and so is [the simulator](../reviews/promise-check-of-0.3.0.md#the-last-build). |
+| K78 | Only runs `--with caps` have a bandwidth cap, and no random run uses keys, limits, locks or rounds. [Five tests are looser](../reviews/promise-check-of-0.3.0.md#tests-that-changed). |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached has not been shown to fit 25 min. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |
