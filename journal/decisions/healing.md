@@ -49,6 +49,13 @@ A node that is away and holds nothing is left out of both numbers. Once the outa
 - **A second is enough to tell the site of a stop.** With six labs on two cores, 1 of 7 stops was heard by nobody. A node now goes on for up to 10 s while a machine has taken its call.
 - **A promoted site can fill a joiner beside the leaver.** Until the rejoin its owner has one sender. The leaver is away anyway, so the joiner takes its seat at once, and `restore` still asks the leaver.
 
+## Seen
+
+- Of seeds 1 to 200, 89 rebuilt a copy, and none failed.
+- `tests/hosts/long_healing.py` loses three of 16 source hosts in turn, and a standby host, at 600 writes a second. With four cores to itself it passed twice, in 135 s and 144 s.
+  With two or three copies on four busy cores, and with six copies of a lab of six hosts, no lab came up in time. Whether the watch of a `rebuild_after` of seconds adds to that was not traced.
+  So it is not among the tests that always run. `Healing.ThreeOwnersAreLostInTurn` is.
+
 ## What is left
 
 - A shard whose two standby copies are both gone is not rebuilt, as no member can sign or feed. Neither is one whose owner was not handed over. `status` says so.

@@ -1,4 +1,4 @@
-"""Hosts are lost for good, nobody acts, and their copies are rebuilt on the others."""
+"""What holds the rebuild of a copy back, and that one node owns a shard whose home has moved."""
 
 import json
 import os
@@ -7,29 +7,12 @@ from contextlib import suppress
 from typing import Any
 
 import nbd
-import pytest
 
 from harness import Lab, wait_until
-from hosts.test_move import await_clients, owners, refusal, under_load
+from hosts.test_move import refusal
 from steps import BLOCK, await_volume, edit, small_lab
 
-HEALING = ["replication.source_copies=2", "failover.rebuild_after=8s"]
 PATIENCE = 180
-
-
-def await_protection_without(lab: Lab, *lost: str) -> None:
-    def is_protected() -> bool:
-        east, west = lab.status("east"), lab.status("west")
-        holders = {place["node"] for part in ("shards", "local_copies")
-                   for place in east[part].values()}
-        assert not holders & set(lost), east
-        assert not any(site[key] for site in (east, west) for key in ("moves", "to_rebuild"))
-        assert all(copy["current"] for copy in east["local_copies"].values()), east
-        assert east["databases_down_after_a_loss"] == [], east
-        assert not any(name in line for name in lost
-                       for line in east["exposures"] + west["exposures"]), (east, west)
-        return bool(east["serving"] and west["promotable"])
-    wait_until(is_protected, f"full protection without {lost}", PATIENCE)
 
 
 def await_obstacle(lab: Lab, site: str, words: str) -> None:
@@ -39,25 +22,6 @@ def await_obstacle(lab: Lab, site: str, words: str) -> None:
 def rebuilds_in_the_log(lab: Lab) -> list[dict[str, Any]]:
     entries = json.loads(lab.tidemark("log", site="west", json=True).stdout)
     return [one for one in entries if one["command"].startswith("rebuild ")]
-
-
-@pytest.mark.own_cores
-def test_three_hosts_that_serve_a_database_in_turn_are_lost(lab: Lab) -> None:
-    lab.up(hosts=16, databases=16, standby_nodes=3, volume_size="16MiB", journal_size="8MiB",
-           set=[*HEALING, "replication.cut_period=200ms"])  # So that four cores are plenty.
-    lost: list[str] = []
-    with under_load(lab, rate=200):
-        for _ in range(3):
-            await_protection_without(lab, *lost)
-            await_clients(lab)
-            lost.append(owners(lab)["mbx000"])
-            lab.wipe(lost[-1])
-        await_protection_without(lab, *lost)
-        lab.wipe("west-0")
-        await_protection_without(lab, *lost, "west-0")
-        for node in *lost, "west-0":
-            wait_until(lambda: any(one["command"].endswith(f"in place of {node}")
-                                   for one in rebuilds_in_the_log(lab)), "the log to have it")
 
 
 def test_a_planned_stop_and_a_drained_node_hold_a_rebuild_back(lab: Lab) -> None:

@@ -26,10 +26,10 @@ def await_clients(lab: Lab) -> None:
 
 
 @contextmanager
-def under_load(lab: Lab, rate: int = 600, **options: Any) -> Iterator[Report]:
+def under_load(lab: Lab, **options: Any) -> Iterator[Report]:
     """Fills in the report at the end. By then both sites have every answered write."""
-    load = lab.start_load(rate=rate, duration="10min", page_reads=0.5, watch_lag="west",
-                          json=True, **options)
+    load = lab.start_load(rate=600, duration="10min", page_reads=0.5, watch_lag="west", json=True,
+                          **options)
     await_clients(lab)
     lab.wait_until_movable()
     report: Report = {}

@@ -65,6 +65,7 @@ def read_snapshot(group: Deployment, name: str) -> bytes:
     return bytes(connect(dict(line.split() for line in lines)[VOLUME]).pread(LENGTH, 0))
 
 
+@pytest.mark.parametrize("old", ["0.2.1"], indirect=True)
 def test_no_copy_moves_and_none_is_rebuilt_unasked(old: Deployment) -> None:
     def copies() -> dict[str, int]:
         return {str(path): path.stat().st_ino
