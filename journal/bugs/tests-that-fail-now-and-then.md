@@ -9,7 +9,7 @@ The runs had about 8 labs on 6 cores, or 3 for tests with cores of their own. A 
 | The `thin` handovers: 2 runs of 6 | [`exports` was late to name an heir](exports-was-late-to-name-an-heir.md) | Fixed in the product |
 | By reading: waits that `glob` a folder while a node deletes it | Python 3.11 then raises `FileNotFoundError`: 17 of 6,614 globs in a trial. Likewise a status lacks the key of a node that is late | `wait_until` counts both as "not yet" |
 | Six tests with cores of their own, in a rehearsal of CI | Six labs had outlived their pytest, and used 4.5 cores. All six failures were on the two workers that shared those cores, and none on the third | The labs were taken down. CI starts with none |
-| Two handovers of 7.4 and 7.7 s, on four cores of their own | The host took 9 to 12 of the 32 cores as steal, for minutes. In the hour before, it had taken 2% | In CI such a test waits to begin while over 15% is stolen, for 20 minutes in all (`STEAL_PATIENCE`) |
+| Three handovers of 7.4 to 7.7 s, and a sick node whose image stood still, on four cores of their own | The host took 5 to 12 of the 32 cores as steal, for minutes. In the hour before, it had taken 2% | In CI such a test waits to begin while over 5% is stolen, for 20 minutes in all (`STEAL_PATIENCE`) |
 
 The wait for steal changes no limit and repeats no test. It cannot help a test that is running when the stealing begins.
 
@@ -24,3 +24,13 @@ The wait for steal changes no limit and repeats no test. It cannot help a test t
 
 ## Runs
 
+| Tests | Cases | Runs | Of a case: fewest, median, most | Failed |
+|---|---|---|---|---|
+| New, sharing cores | 36 | 228 | 4, 5, 26 | 2: N250, and its new test on the old programs |
+| New, with cores of their own | 22 | 147 | 3, 4, 17 | 13: all outages of `test_handover_time.py`, by N251, on two cores, or under steal |
+| Known bugs | 32 | 109 | 3, 3, 5 | 0 |
+
+So few runs show a race of one in five, and not one of one in fifty. `test_a_store_that_its_superblock_stopped_opens_whole` ran only in the rehearsal.
+
+To tell steal from a regression, the programs from before and after the takeover leader's changes ran alternately on four cores, while 6 to 12% was stolen. The outage after a paused leader was
+6.2, 5.9 and 6.8 s before, and 6.1, 6.4 and 7.0 s after. All passed, the last by 36 ms. That is why the wait begins at 5%, and not at the 15% that was first chosen.

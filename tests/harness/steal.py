@@ -3,7 +3,7 @@
 import time
 from pathlib import Path
 
-MOST_STOLEN = 0.15  # Of the time that the cores want. A calm host takes about 0.02.
+MOST_STOLEN = 0.05  # Of the time that the cores want. At 0.1, a handover takes a second longer.
 FIRST_LOOK_SECONDS, LATER_LOOK_SECONDS = 0.5, 5
 
 
