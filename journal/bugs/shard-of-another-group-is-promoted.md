@@ -38,5 +38,17 @@ The cost is that a standby which restarts as a whole, with neither the source no
 **What is left.** A shard with no id passes if nobody who answers contradicts it, as do a folder of 0.1.0 and a promoted trial's beside an empty etcd: a site that was restored from a backup looks just the same.
 In each case the other copy keeps the group's data.
 
+To hold a promoted folder until somebody knows it takes one line in `reason_to_hold_unlisted`, and was weighed by reading. After `promote --without-etcd` the manual has the operator start an empty etcd, and the old source is gone.
+A site that then restarts has a signed promotion, an empty etcd and nobody to ask, just as the trial has. Its nodes would wait where `status` cannot reach them, in the disaster that the product is for.
+Three tests take that path, such as `test_promote_without_etcd_when_it_is_gone`. Either site serves only after `confirm`, or its deposed site's word.
+
+| Option | Why not |
+|---|---|
+| Hold it only beside an etcd that answers, and is empty | That is the manual's path. And a node that boots before its etcd would still pass. |
+| The source refuses an epoch whose parent cut it does not know | An emptied or old disk does not know it either, and must be fenced most of all. |
+| A random id of the group in each certificate | Old certificates lack it, and a trial that shares the authority shares that too. |
+
+A stamped folder of another authority is always refused. `test_a_promoted_trials_folder_is_not_taken_beside_an_empty_etcd` in `tests/known_bugs` shows the rest.
+
 **Tests.** In `test_folders.py`: `test_one_shard_of_a_trial_is_not_taken_in_any_role`, `test_a_trial_under_the_same_authority_is_not_taken` and
 `test_the_good_copy_outlasts_a_trials_shard_that_was_trusted`.
