@@ -143,6 +143,7 @@ def test_exports_takes_no_name_from_a_standby_that_has_missed_a_restore(lab):
     small_lab(lab, hosts=2, set="replication.mirrors=off")
     lab.wait_until_on_every_copy()
     lab.kill("west-1")
+    lab.wait_until_replicated()  # Or else the restore cannot rule out that it had a later image.
     lose_the_disk_and_restore(lab, yes=True)
     lab.kill("east-0", "west")  # With no etcd there, the shard is not left behind.
     lab.start("west-1")
