@@ -52,7 +52,7 @@ A node that is away and holds nothing is left out of both numbers. Once the outa
 ## Seen
 
 - Of seeds 1 to 200, 89 rebuilt a copy, and none failed.
-- `tests/hosts/long_healing.py` loses three of 16 source hosts in turn, and a standby host, at 600 writes a second. With four cores to itself it passed twice, in 135 s and 144 s.
+- `tests/hosts/long_healing.py` loses three of 16 source hosts in turn, and a standby host, at 600 writes a second. With four cores to itself it passed three times of three, in 135 to 162 s.
   With two or three copies on four busy cores, and with six copies of a lab of six hosts, no lab came up in time. Whether the watch of a `rebuild_after` of seconds adds to that was not traced.
   So it is not among the tests that always run. `Healing.ThreeOwnersAreLostInTurn` is.
 
