@@ -102,3 +102,22 @@ These runs of 10 s had a fault in the load, which left about an eighth of the wr
 
 The machine was full between the surges too, so waiting jobs had used up their time when one came. They would also delay the standby's receipts, which the pacer takes for a full link.
 `SCHED_IDLE` halves the p99, but leaves the recovery point to whatever is left over. A guess at its p99.9: a starved thread holds a lock.
+
+## Yielding with a guard
+
+`experiments/peak/guarded-idle.patch` makes a background thread `SCHED_IDLE` only while it works through a queue in rounds. A guard thread gives its share back after a limit, which also bounds the wait for a lock that it holds.
+It ran the peak for 30 s on 36e4150e, in [a crowded sitting](../measurements/where-the-time-goes.md#release-030) whose noise is as large as any effect. Every image passed.
+
+| | Thousands/s | p99, ms | Lag p99, s | Mirrored |
+|---|---|---|---|---|
+| As it is | 133, 150, 149 | 20,401, 1,913, 1,527 | 22, 4.0, 1.0 | 60, 60, 60 |
+| A limit of 150 ms | 136, 92, 145 | 14,764, 27,380, 13,824 | 25, 27, 27 | 57, 16, 60 |
+| Of 40 ms | 145 | 11,811 | 9.1 | 60 |
+| Of 300 ms, with rounds of 2.5 ms | 144 | 15,435 | 26 | 60 |
+| No guard | 138 | 20,938 | 18 | 39 |
+| No `SCHED_IDLE`, but 9 nicer and slices of 1 ms | 145 | 10,872 | 5.6 | 60 |
+| Only leisurely work, for 150 ms | 150 | 48 | 0.47 | 60 |
+| Leisurely work for 300 ms, and the rest for 40 | 150 | 39 | 0.84 | 60 |
+
+**Not kept.** Every run in which shipping waited for 150 ms or more collapsed. The last two rows did well, but are single runs, and no better than the 35 to 51 ms of a quiet machine without them. They are worth a quiet sitting.
+The way back from `SCHED_IDLE` also needs a privilege, and a host with a machine of its own gains nothing.

@@ -22,4 +22,7 @@ Three runs in turn, with every image checked. Each row adds to the one above.
 A node also held 11 MB more. It is `experiments/serving/jemalloc.patch`. In the same profiles mimalloc was no faster than the C library, and huge pages for the heap showed no gain with any of the three.
 
 **The profile takes a quarter off the median,** and is not used. Its training runs real nodes, so no two builds would be the same, and a stored profile goes stale with each change.
-The two builds also take twice as long. Training in the simulator would repeat, but leaves out the loop, TLS and NBD. Link-time optimization alone was not measured.
+The two builds also take twice as long. Training in the simulator would repeat, but leaves out the loop, TLS and NBD.
+
+**Link-time optimization alone, with `-fno-plt`, saved no processor time** in [a crowded sitting](../measurements/where-the-time-goes.md#release-030) at the peak: 156, 165 and 161 µs a write, against 184, 153 and 154 without it.
+The p99 was 377, 32,481 and 1,678 ms, against 20,401, 1,913 and 1,527, which is noise. The node's own program has only a fifth of a profile's samples. Not kept.

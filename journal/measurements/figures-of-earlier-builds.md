@@ -208,3 +208,99 @@ TMPDIR=/dev/shm tidemark-lab bench steady --duration 10s [OPTION]
 | `--no-replication` | | 150, 150, 150 | 2.1, 2.6, 3.6 | |
 
 **One such machine cannot carry that load with replication**, so the writes queue. This does not tell what 72 machines would do.
+
+## The manual between 0.2.1 and 0.3.0
+
+Unless said, each cell is three runs on one quiet virtual AMD EPYC machine of 32 cores, in turn with the other rows. The volumes fit in memory, every shard was mirrored, and the checker passed each image.
+Runs of 3 s leave a p99 noisy. Only the peak, one host's runs of 30 s and the lost host were measured on commit f7c9431e or shortly before. Of the rest, only the first table has the fixes of 0.2.1.
+
+### What the fixes of 0.2.1 cost
+
+`tidemark-lab bench host --servers replicated --rate 2500 --duration 3s`, with 0.2.0 and commit `94721f9b` in turn.
+
+| | Added options | 0.2.0, ms | 0.2.1, ms |
+|---|---|---|---|
+| A mirrored write, p50 | | 0.52, 0.60, 0.61 | 0.65, 0.60, 0.68 |
+| p99 | | 1.2, 1.6, 1.4 | 1.6, 1.5, 1.7 |
+| A mirrored read, p99 | `--page-reads 0.6` | 1.2, 1.2, 1.3 | 1.5, 1.4, 1.6 |
+| An unmirrored write, p50 | `--set replication.mirrors=off` | 0.50, 0.57, 0.55 | 1.1, 1.0, 1.0 |
+| p99 | | 1.1, 1.3, 1.1 | 2.2, 2.0, 2.0 |
+
+With reads, the nodes used about 27% more processor time.
+
+### On a real disk
+
+`tidemark-lab bench host --rate 13500 --duration 30s`. The loaded host has eight cores and a virtual disk with ext4, which has a write cache and no FUA.
+
+| 13,500 writes/s | Write p50, ms | p99 | p99.9 | Slowest | Nodes' µs a write | Lag p99, ms |
+|---|---|---|---|---|---|---|
+| nbdkit with FUA | 0.48, 0.51, 0.51 | 1.1, 1.3, 1.2 | 1.6, 2.2, 1.7 | 6.4, 4.5, 5.9 | 120, 120, 120 | |
+| Tidemark | 0.62, 0.59, 0.58 | 1.6, 1.5, 1.4 | 3.8, 3.6, 3.6 | 5.9, 5.0, 6.9 | 183, 178, 179 | 67, 67, 67 |
+
+Tidemark adds up to 0.5 ms at p99, and up to 2.2 ms at p99.9. Other rates and conditions, on an earlier build and with `--duration 3s`:
+
+| Writes/s | Server | Write p50, ms | Write p99, ms | Processor time for a write, all nodes, µs |
+|---|---|---|---|---|
+| 2,500 | nbdkit with FUA | 0.42, 0.41, 0.41 | 0.80, 0.79, 0.82 | 152, 154, 156 |
+| | Tidemark | 0.62, 0.55, 0.60 | 1.5, 1.3, 1.4 | 473, 435, 455 |
+| 13,500 | nbdkit with FUA | 0.61, 0.61, 0.58 | 1.5, 1.4, 1.4 | 143, 143, 136 |
+| | Tidemark | 0.84, 0.85, 0.75 | 1.7, 1.9, 1.6 | 209, 211, 203 |
+| | With local copies | 0.77, 0.79, 0.79 | 1.6, 1.7, 1.5 | 211, 220, 222 |
+| | In a burst | 0.70, 0.77, 0.79 | 1.8, 2.0, 1.7 | 192, 200, 194 |
+| | In an outage | 0.82, 0.75, 0.79 | 2.1, 1.8, 1.7 | 172, 172, 174 |
+| | In a resync | 0.67, 0.82, 0.85 | 2.2, 2.4, 3.0 | 210, 224, 218 |
+| 50,000 | Tidemark | 1.5, 1.8, 1.6 | 3.0, 5.4, 3.0 | 97, 97, 98 |
+
+With no backlog, the lag's p99 was under 75 ms. No cut held a write for over 0.6 ms. Against nbdkit, **the promise of 1 ms is kept up to 13,500 writes a second, but for one run of a resync.**
+The tail depends on Linux 6.12 or later, where a journal's thread can preempt others. These runs had 6.18.
+
+### One host's most
+
+`tidemark-lab bench ceilings --duration 300ms --volume-size 64MiB`. Thousands of random requests a second at depths 1, 16 and 128: the lowest and highest of the runs.
+
+| | nbdkit | qemu-storage-daemon | Tidemark, replicating |
+|---|---|---|---|
+| Cached reads, 4 KiB | 11–12; 147–160; 247–294 | 9–11; 44–58; 53–66 | 7–9; 96–131; 263–331 |
+| 32 KiB | 11; 110–132; 149–166 | 8–9; 31–41; 29–45 | 6–9; 91–122; 114–193 |
+| Cold reads, 4 KiB | 6; 46–50; 83–98 | 5; 17–19; 17–18 | 5–6; 35–40; 81–95 |
+| 32 KiB | 5–6; 34–37; 41–46 | 4–5; 13–15; 9–14 | 4–5; 28–33; 43–56 |
+| Durable writes, 4 KiB | 3.5–3.9; 24–25; 35–36 | 2.3–2.7; 17–24; 23–38 | 2.1–2.4; 16–18; 40–52 |
+| 32 KiB | 2.9–3.1; 18–19; 11–16 | 2.3–2.9; 15–18; 23–30 | 1.5; 7–8; 9–10 |
+
+### At the design's peak
+
+`tidemark-lab bench peak --volume-size 32MiB --duration 30s`. The same machine runs 60 source and 12 standby nodes, the link and the load. The 800 volumes are on tmpfs, and 150,000 writes are due each second.
+
+| Thousands of writes/s | Write p50, ms | p99 | p99.9 | Slowest | Nodes' µs a write | Lag p99, s |
+|---|---|---|---|---|---|---|
+| 150, 150, 150 | 5.3, 4.9, 5.1 | 46, 35, 51 | 153, 145, 182 | 205, 230, 232 | 153, 149, 150 | 0.54, 0.55, 0.39 |
+
+**That load fills one such machine**, so writes queue in its surges, and the promise of 1 ms is missed. Cuts held writes for up to 15 ms. Without replication the p99 is 1.8 to 2.4 ms.
+The journal has [the method and every run](../measurements/rounds-and-hedging-together.md).
+
+Where at least eight nodes share a machine, and one for every two cores, they [take their events in rounds](../decisions/crowd.md) while it is full. A write, and the end of a cut's hold, may then come 4 ms later.
+
+On 72 virtual machines of four cores, with local copies and a slow round trip of 2 ms inside a site, every run held the rate. In runs of 35 s the median host's p99 was 7.7, 10 and 8.3 ms, where a bare round trip's was 7.
+The worst host's was 114, 229 and 117 ms, and the lag's 0.29, 0.34 and 0.41 s. The journal has [the method](../measurements/where-the-time-goes.md), and [a lost host, a burst and a disaster](../measurements/sixty-machines.md) at that rate on an earlier build.
+
+### A change of host
+
+`tidemark-lab bench handover`, with all nodes on one disk. No answered write was lost, and none failed on another host.
+
+| | Its volumes took no writes, s | Other hosts' slowest write, ms | Greatest lag, s |
+|---|---|---|---|
+| `move` | 1.2, 1.1, 1.3 | 30, 14, 15 | 0.35, 0.73, 0.73 |
+| `move --home` | 1.2, 1.1, 1.2 | 11, 24, 14 | 0.34, 0.72, 0.73 |
+| A host is lost, and nobody acts | 5.5, 5.5, 5.4 | 51, 37, 59 | 0.86, 0.87, 0.84 |
+
+### A terabyte
+
+Scaled up from each job's speed once it is under way, in `tidemark-lab bench bulk --volume-size 768MiB`: cold disks that take 5 ms a request and are simulated in memory, a link of 300 MB/s, and no clients.
+
+| Job, for one shard | MB/s | Hours for a terabyte |
+|---|---|---|
+| A first copy | 238, 211, 219 | 1.3 |
+| Onto an equal seed; one run, on four busy cores | 236 | 1.2 |
+| A restore | 207, 185, 195 | 1.4 |
+| A rebuilt standby node | 241, 247, 236 | 1.2 |
+| `verify` | 759, 677, 789 | 0.4 |

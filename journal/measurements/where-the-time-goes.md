@@ -220,3 +220,71 @@ A leader gave up the lead once, and the lag stayed under 0.6 s.
 
 **The last one was again the busiest host.** A write was in flight there for 10 to 12 ms, beside a round trip of 4 to 6, so its client's 64 allowed 5,100 to 6,200 a second on the log volume. It left 2% and 0.4% of the group's writes unsent.
 Sending frames during a slow exchange has not visibly helped it.
+
+## Release 0.3.0
+
+Three sittings, each on a fresh virtual AMD EPYC machine of 32 cores, with Linux 6.18 and ext4 on a virtual disk. The scripts are in `experiments/figures`. Runs took 30 s, today's load drove every build, and every run that ended passed its image check.
+**The machines were crowded.** A turn of about four minutes lost 100 to 2,300 core-seconds to other tenants, where [earlier ones](rounds-and-hedging-together.md) lost under 5. Only the first half of the third sitting was quiet.
+Times are p50; p99; p99.9; the slowest, in ms.
+
+### Against 0.2.1 and the baseline
+
+First 7dbe6635 and 36e4150e took three turns each, crowded. The last two rows are one run each, in the third sitting.
+
+| The peak | Writes/s | Given up | A write | µs, all nodes | Lag p99, s | Mirrored |
+|---|---|---|---|---|---|---|
+| 0.2.1 | 141,807 | 72,566 | 37; 17,717; 19,596; 19,716 | 188 | 7.1 | 58 |
+| | 144,899 | 0 | 30; 11,140; 12,885; 12,914 | 180 | 5.3 | 59 |
+| | 145,377 | 0 | 23; 11,811; 13,422; 13,531 | 171 | 5.8 | 59 |
+| 36e4150e | 132,684 | 284,861 | 73; 20,401; 28,454; 28,487 | 184 | 22 | 60 |
+| | 149,545 | 0 | 8.5; 1,913; 2,080; 2,118 | 153 | 4.0 | 60 |
+| | 149,324 | 0 | 9.4; 1,527; 1,946; 1,975 | 154 | 1.0 | 60 |
+| 913db6fc | 150,016 | 0 | 5.4; 69; 164; 323 | 151 | 0.40 | 60 |
+| fdda9af | 149,817 | | 1.5; 34; 79; 118 | | Not read | None |
+
+The new build beat 0.2.1 in two turns, and lost the first. **The baseline's writes are quicker than today's.** It keeps no mirrors and no checksums. It ran in its own lab, with 64 writes in flight on a volume, and today's load could not read its lag.
+
+| One host at 13,500/s | A write, in each turn | µs, all nodes |
+|---|---|---|
+| 0.2.1 | 0.67; 1.41; 1.85; 4.5, then 0.64; 1.36; 2.06; 7.6, then 0.95; 2.2; 3.4; 9.5 | 194, 188, 213 |
+| 36e4150e | 0.66; 1.70; 3.51; 6.1, then 0.63; 1.51; 3.77; 9.2, then 0.76; 2.1; 5.1; 9.3 | 191, 185, 201 |
+
+**Its p99.9 is 1.7 ms worse than 0.2.1's in every turn.** A trace on a busy machine showed no new long run of the loop, and twice as many syncs of checksum files in a checkpoint, for [their spares](../decisions/spare-checksums.md). That is a guess at the cause, and was not tried.
+
+### Where a write's time goes at the peak
+
+913db6fc, in the run above. The machine has 213 µs for each write, and 146 in a surge.
+
+| Who | µs a write |
+|---|---|
+| Source: the loops | 57 |
+| Its mirror lanes; shipping; the applier; urgent jobs; the rest | 17; 16; 6; 3; 2 |
+| Standby, both copies | 50 |
+| **All nodes,** against a floor of 90 | **151** |
+| The load, etcd and the link, [as measured before](../decisions/crowd.md#what-it-gains) | 41 |
+
+A profile of 13 + 3 nodes on four busy cores was flat: the kernel 41%, the node's own program 22%, the C library 13%, OpenSSL 10%. No function had over 2.7%.
+In the run that collapsed, the spool and the mirrors' tails added 22 µs. So a machine that has fallen behind has more to do.
+
+### The other runs
+
+The manual has their figures. From 913db6fc: 2,500 and 50,000 a second and 4 KiB writes, all quiet, and 32 KiB writes, very crowded. The cells of `ceilings` last 30 s only with `long-ceilings.patch`: without it each ends once every place is written.
+In short runs Tidemark had led at depth 128. Over 30 s it does not.
+
+The second sitting ran fa313d8a with the pacing of moves: the cold standby, the burst, the handovers, 80,000 a second on tmpfs, and the peak with a lag of 17 s.
+It was crowded, and an interrupted `bench move` had left its files on the disk, and perhaps its processes. There 13,500 a second on tmpfs gave 0.61; 8.3; 15; 34.
+
+**What gave no figure.** `bench cold` at a source met that full disk, and in the third sitting had not ended after 400 s. `bench move --volume-size 4GiB` ended on 36e4150e, but not within 240 s with the pacing.
+The peak at 100,000 a second followed the interrupted `bench cold`, in a turn that lost 1,991 core-seconds: it took 74,353 a second, with a p99 of 30 s and 13 shards mirrored. None of the three was traced.
+
+### What stands in the way
+
+| Aim | Measured | Why |
+|---|---|---|
+| The peak: p99 10 ms, lag 0.3 s | 69 ms, 0.40 s | A surge needs 192 µs a write and has 146. [Yielding](../decisions/crowd.md#yielding-with-a-guard) only moves the shortage to the lag. |
+| 115 µs a write | 151 | No single item is large. It takes fewer wake-ups, copies and system calls on the whole path. |
+| 0.4 ms over nbdkit at 2,500/s; 0.2 at 13,500 | 0.52; 0.5, 0, 0 | Not traced. A write waits for the later of its disk and its mirror. |
+| p99 2.5 ms at 50,000/s | 16 | Not traced. nbdkit cannot hold that rate on this disk. |
+| 150,000/s on one host | 73,000 | The loop took 13 µs a write, which is one core at that rate. It needs several serving threads. |
+| 0.8, 1 and 2 times the better peer at depths 1, 16 and 128; 0.7 with 32 KiB | 0.68, 0.76, 0.92; 0.35 | Not traced. The disk takes each byte several times, and a long run includes that. |
+| 30,000 cold pages/s at a standby | 24,800 | Not traced. |
