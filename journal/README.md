@@ -154,6 +154,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Known hard cases](reviews/hard-cases.md)
 - [Built, and left out of 0.2.0](reviews/left-out-of-0.2.0.md)
 - [The promise check of 0.3.0, 10 January 2027](reviews/promise-check-of-0.3.0.md)
+- [The second promise check of 0.3.0, with healing, 10 January 2027](reviews/promise-check-with-healing.md)
 - [The promise check, 6 January 2027](reviews/promise-checks.md)
 - [What Tidemark 0.3.0 promises, and what was checked](reviews/promises.md)
 
@@ -309,6 +310,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [L18: `long_holds` stayed 0 while replies were held for up to 8 ms](bugs/l18-long-holds.md)
 - [The lab could not mount an XFS again after a power cut](bugs/lab-cannot-mount-xfs-again.md)
 - [Several `detach` runs at once removed every member](bugs/last-member-is-detached.md)
+- [N226: a rollback that had changed nothing still cut a client off](bugs/late-halt-of-a-refused-rollback.md)
 - [Leads that nobody has followed](bugs/leads.md)
 - [One host that was left behind barred every handover](bugs/left-behind-host-bars-handovers.md)
 - [With one host left behind, no database was backed up](bugs/left-behind-host-bars-the-backup.md)
@@ -501,6 +503,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A flood of scattered writes took a quiet database's points (N123)](bugs/scattered-flood-takes-quiet-points.md)
 - [A second drill starts beside one that was written to](bugs/second-drill-beside-a-written-one.md)
 - [A rollback that was run twice destroyed writes, and took no undo](bugs/second-rollback-takes-no-undo.md)
+- [2,700 seeds from 11000001](bugs/seeds-from-11000001.md)
 - [20,000 seeds from 71000001](bugs/seeds-from-71000001.md)
 - [Thirteen seeds with moves that failed on 0.2.0 (N68)](bugs/seeds-from-91000001.md)
 - [Fresh seeds with moves (N68)](bugs/seeds-from-93000001.md)
@@ -526,6 +529,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An order that had stalled acted on what its plan never saw (K12, N62)](bugs/stalled-orders.md)
 - [A dead host's backlog ignores the cap (N77)](bugs/stand-in-ignores-the-cap.md)
 - [A mirrored host that died in a backlog was left behind](bugs/stand-in-is-left-behind.md)
+- [N227: a stand-in reported a second copy's cut as the other site's](bugs/stand-in-outlives-the-rejoin.md)
 - [A stand-in was left behind on a thin link](bugs/stand-ins-batch-outlasts-the-patience.md)
 - [A starved standby copy kept the stream, and held the whole image back](bugs/starved-copy-keeps-the-stream.md)
 - [`status` buried the wait for `confirm` (K37)](bugs/status-buries-the-wait-for-confirm.md)
@@ -558,6 +562,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A rolling upgrade from 0.1.0 destroyed the whole image](bugs/t-upgrade-loses-whole-image.md)
 - [`status --watch` kept the config of its start](bugs/t-watch-kept-its-config.md)
 - [System tests that failed once on a crowded machine](bugs/tests-on-a-crowded-machine.md)
+- [A search for system tests that fail now and then (N252)](bugs/tests-that-fail-now-and-then.md)
 - [The load left replies unread](bugs/the-load-left-replies-unread.md)
 - [A test's thin link starved sound hosts](bugs/thin-link-with-huge-packets.md)
 - [A trim on a device that cannot zero stopped the shard's writes (N34)](bugs/trim-of-a-plain-device.md)
