@@ -10,7 +10,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | N149 | Where clients write, as on a promoted site, [a full disk](full-disk-ends-a-snapshot.md) still ends the oldest named snapshot on that copy, even a locked one, since writes may not wait for it. | None: it is the chosen trade |
 | K26 | Under a plain name, [a dead client's delayed write](../decisions/who-may-write.md) can still land through a proxy, if its successor is behind one too, has only read or has left. The node cannot tell, and `@exclusive` ends it. | None: no fix can exist |
-| K16 | [Another group's folder](shard-of-another-group-is-promoted.md) passes if nobody who answers contradicts it: one from before the upgrade, or a promoted trial's beside an empty etcd. | None yet |
+| K16 | [Another group's folder](shard-of-another-group-is-promoted.md) passes if nobody who answers contradicts it: one from before the upgrade, or a promoted trial's beside an empty etcd. | `test_a_promoted_trials_folder_is_not_taken_beside_an_empty_etcd` |
 | K10 | A site's only machine, or a host that was told `confirm`, [answers unnoted](../decisions/receipts.md), so a reset to a disk snapshot loses its writes. A site's only node can lose 3 s. | None: no fix can exist |
 | N153 | A deposed source can still be [confirmed by a standby that has forgotten](w33-unconfirmed-source.md), through an old disk beside an emptied etcd. | `AnOldDiskAndAnEmptiedEtcdConfirmNoDeposedSource` |
 | N193 | [A handover by `confirm`](holes-beside-the-vote.md) rests on one vote. If the heir then dies and etcd is put back, the other two voters let the old owner serve without the heir's writes. | `AHandoverOnOneVoteOutlastsItsHeirAndABackupOfEtcd` |
@@ -62,8 +62,9 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N188 | In one seed, a client lost its volume just after a third `rollback` had ended with "nothing was changed". It is not traced. | None: seeds move with the code |
 | N192 | Seed 57002177 `--with moves` stalls a request in a site of two, after etcd went back, with the other node's disk hung and the link down. It may be [the vote's price](../decisions/votes.md), and is not traced. | None: seeds move with the code |
 | N203 | If etcd forgets a seal at a promoted site, and the owner then loses power while its only neighbour is down, it starts without the sealed tail. Its second copy has that, so the shard stops as old and needs `restore`. | None yet: seed 7400023 of e546d8ea |
+| N228 | If etcd has forgotten a handover that was under way when an owner lost its disk, [a restored shard can go to its heir](seeds-from-11000001.md), which stops as old. A second `restore` mends it. | None yet: seed 11004448 of f3c5b82c `--with moves` |
 | N206 | In one starved run of `test_a_host_that_is_very_far…`, a node's process ended with no log line. Twelve more runs did not repeat it. | None |
-| N211 | [Three alarms](../reviews/promise-check-of-0.3.0.md) on starved machines are not traced: a mapped device whose read never succeeded after a crash in a growth, split databases that stayed down for 20 s after a handover at a promoted site, and an export that was refused after random kills and moves. | None |
+| N211 | [Three alarms](../reviews/promise-check-of-0.3.0.md) on starved machines are not traced: a mapped device whose read never succeeded after a crash in a growth, split databases that stayed down for 20 s after a handover at a promoted site, and an export that was refused after random kills and moves. None recurred in [a second check](../reviews/promise-check-with-healing.md#the-three-alarms-of-n211). | None |
 | N197 | In an upgrade from 0.2.1 with local copies, the first source host serves nothing until a second of its voters is upgraded. It used to serve at once. | `test_nodes_upgrade_one_at_a_time_under_load`, an ordinary test that now expects the wait |
 | N189 | A page of the log of checksums that is damaged in both twins costs that copy its checksums for those volumes, and repairing them is very slow. | None yet |
 
@@ -120,12 +121,13 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Gap |
 |---|---|
 | K70 | Random simulated runs [missed the removal](../reviews/attacks-on-the-handover.md) of three of eight rules of a handover, and were not tried against them again. |
-| K67 | No 20,000 seeds have run on this release: [8,400](seeds-from-95000001.md) ran before its last fixes. [Seeds 128, 9000818 and 5005495](seeds-from-71000001.md) moved before their cause was confirmed. |
+| K67 | No 20,000 seeds have run on this release: [2,700](seeds-from-11000001.md) ran, 700 of them with healing, and four failed. [Seeds 128, 9000818 and 5005495](seeds-from-71000001.md) moved before their cause was confirmed. |
 | K68 | `test_move.py` runs on an ext4 whose device is in memory, since 4 of 6 runs failed on a disk that other labs stalled. |
 | K72 | [Looser than they were](../reviews/changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. No test shows that `Ownership::pester` catches a real stale owner. |
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
 | K75 | Looser than they were: the simulator skips its check of a disaster beside a standby node that cannot run and an etcd that has restarted, and its check of recovery if everything has forgotten the last promotion. No test has a slow unmirrored host that asks its peers for receipts, or shows that a repair mends a point. `restore-backup`, freezes and writes of over a quarter of the journal are in no random run. etcd 3.5 was not tried. |
 | K76 | [Ten tests are looser](../reviews/changed-with-the-vote.md) since the lane, the new cut and the vote. One steps round a turn just after the start that gets no point of the history. |
 | K78 | Only runs `--with caps` have a bandwidth cap, and no random run uses keys, limits, locks or rounds. [Five tests are looser](../reviews/promise-check-of-0.3.0.md#tests-that-changed). |
+| K79 | The lab of 16 hosts that heals three times, `tests/hosts/long_healing.py`, is not in CI. The tests of a 7 s outage [fail while the host steals the cores](tests-that-fail-now-and-then.md). The simulator expects [two more kinds of refusal](seeds-from-11000001.md) than it did. |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached has not been shown to fit 25 min. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |
