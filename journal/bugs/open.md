@@ -93,7 +93,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K51 | Nothing commits while either site's etcd has no majority. | `test_cuts_commit_without_the_standbys_etcd` |
 | K52 | A host that dies with no mirrors stalls the whole image, which no fix can change. But a shard also [has none for a while](no-mirrors-after-a-change-of-volumes.md) after its volumes change. | `test_a_dead_host_with_no_mirrors_holds_no_image_back`, `AShardKeepsItsMirrorsWhenAVolumeGrows` |
 | K54 | A lag of 20 s beside [uneven standby syncs](s01-uneven-standby-syncs.md), and one beside [a starved leader](g09-starved-leader.md), were each seen once and not repeated. | None |
-| N167 | A standby with a history took [22,500 cold pages a second](../decisions/pipeline.md) in a trial of today's settings, and the aim is 30,000. On a disk of 5 ms whose cache is squeezed it [fell to 1,100](../decisions/checksum-buffers.md). By reading, one on block devices no longer stages in a rush. | None yet |
+| N167 | A standby with a history took [24,800 cold pages a second](../measurements/where-the-time-goes.md) in one run, and the aim is 30,000. On a disk of 5 ms whose cache is squeezed it [fell to 1,100](../decisions/checksum-buffers.md). By reading, one on block devices no longer stages in a rush. | None yet |
 | N191 | Without local copies, a silent host or leader of the source stops cuts for 3.3 s. With them it is [1.4 to 2.0 s](../decisions/vouching-mirrors.md). | None yet |
 | K56 | If the standby is promoted before it hears of a volume's removal, the old owner's copy [does not protect that volume](t-lost-rebirth.md) after the rejoin. `status` says so. | `test_a_rejoin_protects_a_volume_that_its_config_lacked` |
 | N140 | If a reload to `source_copies = 1` meets a handover and the standby then restarts, it [refuses the heir](seeds-from-95000001.md) until that is reloaded back. | `AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby` |
@@ -109,6 +109,9 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N208 | With disks of 5 ms, an unmirrored source's [median write takes 65 to 95 ms](../decisions/checksum-buffers.md). | None: see the benchmark |
 | N209 | On ext4, [reserving first writes](no-space-with-room-left.md) raised the p99 of scattered overwrites in a lab from about 10 ms to about 25. The cause is not known. | None: see the benchmark |
 | N210 | On sixty machines with a round trip of 4 ms, [the busiest host](../measurements/where-the-time-goes.md) falls seconds behind at the peak, since its client keeps only 64 writes in flight. | None: it takes separate machines |
+| N260 | At 13,500 writes a second, a write's p99.9 is [1.7 ms worse](../measurements/where-the-time-goes.md) than in 0.2.1. The cause is not known. | None: see the benchmark |
+| N261 | On one machine of 32 cores the peak has [no room to spare](../measurements/where-the-time-goes.md). When other tenants take some, writes and the lag fall up to 28 s behind. | None: see the benchmark |
+| N262 | `bench cold` at a source [had not ended](../measurements/where-the-time-goes.md) after 400 s, nor `bench move --volume-size 4GiB` after 240 s. Neither was traced. | None: see the benchmark |
 | K60 | [A rollback's room](../decisions/rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
 | K40 | [A promotion that was killed](refused-promotion-stops-the-history.md) leaves the history without new points for ten minutes. | `AKilledPromotionDoesNotStopTheHistory` |
 | N159 | A promoted site [makes no point or snapshot](promoted-site-keeps-no-past.md) of a shard whose second copy is down. | None yet |

@@ -48,8 +48,9 @@ def test_a_later_and_smaller_volume_of_the_same_name_is_not_the_past(lab: Lab,
 
     drill = start_drill(lab, at=before)
     assert connect(drill["db000.data"]).pread(4, 0) == b"then"
+    assert "tenant" not in drill
     with pytest.raises(nbd.Error):
-        connect(drill["tenant"])
+        connect(drill["db000.data"].replace("db000.data", "tenant"))
     assert "will be withheld: tenant." in lab.promote(at=before).stdout
     assert lab.connect("west", "db000.data").pread(4, 0) == b"then"
     assert "tenant" in str(lab.status("west")["problems"])
