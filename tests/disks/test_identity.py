@@ -53,6 +53,8 @@ def test_a_volume_is_served_only_from_what_it_adopted(attach, group):
         point(volume, file)
         options += ["--adopt", volume, SIZE, group.hosts["east"][0], link(volume)]
     group.init(*options)
+    # Or a slow restart has the shard handed over, and its sound copy then rightly serves.
+    group.add_setting("failover", 'move_after = "never"')
     group.start()
 
     restart_with(data, log)
