@@ -90,3 +90,13 @@ The existing tests that changed from 36e4150e to 403a0a95 were read. These accep
 - The last product code, and the takeover leader that outlives reloads (N205), which was only read.
 - 86 of the 87 older scenarios, among them all with faults that last, and the walk through random commands.
 - K16, the conditions that hold a rebuild back, `drain --undo`, real engines, clocks, and the 1 and 2 ms.
+
+## After the last change
+
+Someone else who wrote none of the code ran 17 scenarios on the released programs, with 215,041 writes, 85,532 reads and 83 images. No write was lost, and no answer was wrong. The checker found its 7 planted faults.
+Five of the scenarios of healing did not run, and of the older ones only the power cuts did. Three runs raised an alarm.
+
+| Alarm | Cause |
+|---|---|
+| A promoted site took no writes, in two runs | All its nodes had restarted while the old source was out of reach, so it waited for `confirm`. That is K37. |
+| A shard stayed down after its owner was cut off | The heir served its data volume within about 5 s. The clients of its log volume hung on the old owner, probably since the check gave them no way to find the heir. That was read from the check's code, and not run again. |
