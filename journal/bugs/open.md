@@ -111,7 +111,8 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N210 | On sixty machines with a round trip of 4 ms, [the busiest host](../measurements/where-the-time-goes.md) falls seconds behind at the peak, since its client keeps only 64 writes in flight. | None: it takes separate machines |
 | N260 | At 13,500 writes a second, a write's p99.9 is [1.7 ms worse](../measurements/where-the-time-goes.md) than in 0.2.1. The cause is not known. | None: see the benchmark |
 | N261 | On one machine of 32 cores the peak has [no room to spare](../measurements/where-the-time-goes.md). When other tenants take some, writes and the lag fall up to 28 s behind. | None: see the benchmark |
-| N262 | `bench cold` at a source [had not ended](../measurements/where-the-time-goes.md) after 400 s, nor `bench move --volume-size 4GiB` after 240 s. Neither was traced. | None: see the benchmark |
+| N262 | A source on cold volumes held 20,000 pages a second on ext4, but [its slowest write took 2.8 s](../measurements/where-the-time-goes.md#release-030), where the aim is 0.1. It is not traced. | None: see the benchmark |
+| N263 | A move at the source raises other hosts' p99 on a shared disk from 2 ms to [23 to 43 ms](../decisions/fill-pace.md), which is more than without pacing. | None: see the benchmark |
 | K60 | [A rollback's room](../decisions/rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
 | K40 | [A promotion that was killed](refused-promotion-stops-the-history.md) leaves the history without new points for ten minutes. | `AKilledPromotionDoesNotStopTheHistory` |
 | N159 | A promoted site [makes no point or snapshot](promoted-site-keeps-no-past.md) of a shard whose second copy is down. | None yet |

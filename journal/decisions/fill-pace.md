@@ -15,5 +15,21 @@ The bound of 8 ms is a trade. A disk that is always busy still gives up 32 MB/s,
 
 Only a joiner is paced. A member that was merely away catches up at full speed, since it lacks little and the shard is short of a copy meanwhile.
 
+**What it gains.** `bench move --volume-size 1GiB --duration 10s --rate 2000` ran three times in turn with 36e4150e, on a quiet machine of 32 cores with all nodes on one ext4 disk. Every image passed.
+The p99 is that of the worst other host, and was 1.8 to 2.5 ms in calm. The runs are shorter than a published figure needs.
+
+| | Not paced | Paced |
+|---|---|---|
+| At the standby: the move, s | 4.1; 6.2; 6.3 | 30; 25; 25 |
+| A write's p99, ms | 15; 46; 69 | 5.4; 18; 3.6 |
+| Lag p99, s | 0.76; 0.72; 0.85 | 0.22; 0.28; 0.47 |
+| At the source: the move, s | 4.4; 4.9; 4.5 | 31; 29; 26 |
+| A write's p99, ms | 5.6; 6.6; 22 | **43; 39; 23** |
+| Lag p99, s | 0.27; 0.32; 0.37 | 0.45; 0.15; 0.16 |
+| The moved database's pause, s | 0.49; 0.51; 1.0 | 0.87; 0.53; 0.67 |
+
+**So it helps at the standby, and at the source it is slower and no gentler.** Neither meets the aim of 1 ms over calm. The pace sat near its lower bound throughout.
+The source's cause is not traced. A guess is that the short run ends before the copy's checkpoints, which the pace does not spread. Trace that, or else take the pace out of `LocalFeed`.
+
 **What failed.** Timing it on a machine that was also compiling: the p99 in calm was 500 ms. A system test of the benchmark failed 6 of 20 runs with four labs on four cores, and was left out.
 In the two failures that were read, `move` refused a starved node or found none that answered.

@@ -277,6 +277,9 @@ It was crowded, and an interrupted `bench move` had left its files on the disk, 
 **What gave no figure.** `bench cold` at a source met that full disk, and in the third sitting had not ended after 400 s. `bench move --volume-size 4GiB` ended on 36e4150e, but not within 240 s with the pacing.
 The peak at 100,000 a second followed the interrupted `bench cold`, in a turn that lost 1,991 core-seconds: it took 74,353 a second, with a p99 of 30 s and 13 shards mirrored. None of the three was traced.
 
+A fourth, quiet sitting on 9aba52f1 showed that neither benchmark hangs. [A paced move](../decisions/fill-pace.md) takes about 28 s a GiB. `bench cold` at a source ended in 289 s, of which 30 were measured, with three shards mirrored.
+It held 19,999 pages a second, with a p50 of 436 ms, a p99 of 2,785 and a slowest write of 2,840. That is one run, with no other build beside it.
+
 ### What stands in the way
 
 | Aim | Measured | Why |
