@@ -568,6 +568,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A trim on a device that cannot zero stopped the shard's writes (N34)](bugs/trim-of-a-plain-device.md)
 - [A trusted volume went back to its old content at a move](bugs/trusted-volume-goes-back-at-a-move.md)
 - [Two cuts with one number were called promotable](bugs/two-cuts-with-one-number-called-promotable.md)
+- [N266 and N267: two promised times that a busy machine misses](bugs/two-timed-misses.md)
 - [N213: a restore took over a minute, in two waits for writes that could not come](bugs/two-waits-of-a-restore.md)
 - [U4: `attach --even-if-mixed` served half a database](bugs/u04-even-if-mixed.md)
 - [U6: changes of role block the loop (partly mended)](bugs/u06-role-changes-block-the-loop.md)

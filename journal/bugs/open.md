@@ -63,6 +63,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N192 | Seed 57002177 `--with moves` stalls a request in a site of two, after etcd went back, with the other node's disk hung and the link down. It may be [the vote's price](../decisions/votes.md), and is not traced. | None: seeds move with the code |
 | N203 | If etcd forgets a seal at a promoted site, and the owner then loses power while its only neighbour is down, it starts without the sealed tail. Its second copy has that, so the shard stops as old and needs `restore`. | None yet: seed 7400023 of e546d8ea |
 | N228 | If etcd has forgotten a handover that was under way when an owner lost its disk, [a restored shard can go to its heir](seeds-from-11000001.md), which stops as old. A second `restore` mends it. | None yet: seed 11004448 of f3c5b82c `--with moves` |
+| N266 | On a busy machine, a lost host's mail is [back after over 7 s](two-timed-misses.md), above all if it was the leader and went silent. | `test_a_lost_hosts_mail_is_back_in_seven_seconds`, `test_it_takes_no_longer_without_the_standby`, which may fail |
 | N206 | In one starved run of `test_a_host_that_is_very_far…`, a node's process ended with no log line. Twelve more runs did not repeat it. | None |
 | N211 | [Three alarms](../reviews/promise-check-of-0.3.0.md) on starved machines are not traced: a mapped device whose read never succeeded after a crash in a growth, split databases that stayed down for 20 s after a handover at a promoted site, and an export that was refused after random kills and moves. None recurred in [a second check](../reviews/promise-check-with-healing.md#the-three-alarms-of-n211). | None |
 | N197 | In an upgrade from 0.2.1 with local copies, the first source host serves nothing until a second of its voters is upgraded. It used to serve at once. | `test_nodes_upgrade_one_at_a_time_under_load`, an ordinary test that now expects the wait |
@@ -88,6 +89,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | K46 | By reading, [a thin route](t-bad-paths.md) goes unnoticed while the shard only compares. A tester once saw one stay while no other shard wrote. | None yet |
 | K47 | A host that is [over 0.6 s from its leader](t-bad-paths.md), or starved besides, can hold the whole image back. So can one of two that is far from the other but not from etcd. `status` does not name a path that loses large packets. | `test_a_far_host_of_two_holds_no_image_back` |
+| N267 | A busy host that is parted from its peers [stayed left behind](two-timed-misses.md) until the lag passed 30 s, once. | `test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s`, which may fail |
 | K48 | A host still holds the whole image back if it [writes more](r04m-slow-shipper.md) than one core compresses, or than its disk reads of a backlog. | `test_a_host_that_ships_slowly_at_any_priority_holds_no_image_back` |
 | K50 | [A growth that neither standby copy can follow](h07-volume-too-large.md) stops its shard from shipping. `reload` refuses it unless both copies are away. A volume that was too large is copied only once both have room. | `test_a_growth_that_no_standby_can_follow_stalls_no_other_volume` |
 | K51 | Nothing commits while either site's etcd has no majority. | `test_cuts_commit_without_the_standbys_etcd` |
@@ -132,6 +134,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K75 | Looser than they were: the simulator skips its check of a disaster beside a standby node that cannot run and an etcd that has restarted, and its check of recovery if everything has forgotten the last promotion. No test has a slow unmirrored host that asks its peers for receipts, or shows that a repair mends a point. `restore-backup`, freezes and writes of over a quarter of the journal are in no random run. etcd 3.5 was not tried. |
 | K76 | [Ten tests are looser](../reviews/changed-with-the-vote.md) since the lane, the new cut and the vote. One steps round a turn just after the start that gets no point of the history. |
 | K78 | Only runs `--with caps` have a bandwidth cap, and no random run uses keys, limits, locks or rounds. [Five tests are looser](../reviews/promise-check-of-0.3.0.md#tests-that-changed). |
-| K79 | The lab of 16 hosts that heals three times, `tests/hosts/long_healing.py`, is not in CI. The tests of a 7 s outage [fail while the host steals the cores](tests-that-fail-now-and-then.md). The simulator expects [two more kinds of refusal](seeds-from-11000001.md) than it did. |
+| K79 | The lab of 16 hosts that heals three times, `tests/hosts/long_healing.py`, is not in CI. On real processes CI holds a lost host's outage only to 14 s: see N266. The simulator expects [two more kinds of refusal](seeds-from-11000001.md) than it did. |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached has not been shown to fit 25 min. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |

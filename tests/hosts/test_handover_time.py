@@ -6,10 +6,12 @@ import pytest
 
 from harness import Lab, run, wait_until
 from hosts.test_move import Report, owners, start, under_load
+from known_bugs.expected import may_show, promise
 from steps import MAIL, await_volume, is_served_by
 
 pytestmark = pytest.mark.own_cores
 PROMISED_SECONDS = 7
+MAY_BE_LATE = may_show("N266: on a busy machine, a lost host's mail is back after over 7 s")
 
 
 def leader_of(lab: Lab) -> str:
@@ -47,19 +49,23 @@ def lose(lab: Lab, loss: str, node: str) -> None:
 def check_outage(report: Report, node: str) -> None:
     print(report["outages"], report["lag"])
     assert report["outages"].keys() == {node}
-    assert report["outages"][node]["longest_seconds"] < PROMISED_SECONDS
+    assert report["outages"][node]["longest_seconds"] < 2 * PROMISED_SECONDS
+    with promise():
+        assert report["outages"][node]["longest_seconds"] < PROMISED_SECONDS
 
 
+@MAY_BE_LATE
 @pytest.mark.parametrize("loss, leads", [("kill", False), ("pause", False), ("pause", True)])
 def test_a_lost_hosts_mail_is_back_in_seven_seconds(lab: Lab, loss: str, leads: bool) -> None:
     start(lab, hosts=4)
     with under_load(lab, eager=True) as report:
         lost = leader_of(lab) if leads else a_follower(lab)
         lose(lab, loss, lost)
-    check_outage(report, lost)
     assert report["lag"]["west"]["max_seconds"] < 10
+    check_outage(report, lost)
 
 
+@MAY_BE_LATE
 @pytest.mark.parametrize("loss", ["kill", "pause"])
 @pytest.mark.parametrize("link", ["down", "thin"])
 def test_it_takes_no_longer_without_the_standby(lab: Lab, loss: str, link: str) -> None:

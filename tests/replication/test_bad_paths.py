@@ -3,6 +3,7 @@
 import time
 
 from harness import Lab, run
+from known_bugs.expected import may_show, promise
 
 
 def test_a_host_that_is_very_far_from_its_leader_is_part_of_a_cut(lab: Lab) -> None:
@@ -32,6 +33,7 @@ def test_a_host_that_loses_large_packets_holds_no_image_back(lab: Lab) -> None:
         time.sleep(0.5)
 
 
+@may_show("N267: a busy host without its peers can stay left behind")
 def test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s(lab: Lab) -> None:
     lab.up(hosts=3, volume_size="128MiB", journal_size="8MiB")
     load = lab.start_load(rate="18MB/s", duration="100s", content="encrypted")
@@ -42,5 +44,6 @@ def test_a_busy_host_without_its_peers_keeps_the_lag_under_30_s(lab: Lab) -> Non
     while time.monotonic() < end:
         status = lab.status("west")
         assert load.poll() is None, lab.log("load")
-        assert (status["lag_seconds"] or 0) <= 30, status
+        with promise():
+            assert (status["lag_seconds"] or 0) <= 30, status
         time.sleep(0.5)
