@@ -4,9 +4,9 @@ import time
 
 import pytest
 
+from expected import may_show, promise
 from harness import Lab, run, wait_until
 from hosts.test_move import Report, owners, start, under_load
-from known_bugs.expected import may_show, promise
 from steps import MAIL, await_volume, is_served_by
 
 pytestmark = pytest.mark.own_cores

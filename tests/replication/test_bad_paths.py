@@ -2,8 +2,8 @@
 
 import time
 
+from expected import may_show, promise
 from harness import Lab, run
-from known_bugs.expected import may_show, promise
 
 
 def test_a_host_that_is_very_far_from_its_leader_is_part_of_a_cut(lab: Lab) -> None:
