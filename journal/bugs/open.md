@@ -127,7 +127,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Gap |
 |---|---|
 | K70 | Random simulated runs [missed the removal](../reviews/attacks-on-the-handover.md) of three of eight rules of a handover, and were not tried against them again. |
-| K67 | No 20,000 seeds have run on this release: [2,700](seeds-from-11000001.md) ran, 700 of them with healing, and four failed. [Seeds 128, 9000818 and 5005495](seeds-from-71000001.md) moved before their cause was confirmed. |
+| K67 | No 20,000 seeds have run on this release: [2,700](seeds-from-11000001.md) ran, 700 of them with healing, and four failed. Seed 204 `--with healing` left the simulated operator stuck on an earlier build, and is not traced. [Seeds 128, 9000818 and 5005495](seeds-from-71000001.md) moved before their cause was confirmed. |
 | K68 | `test_move.py` runs on an ext4 whose device is in memory, since 4 of 6 runs failed on a disk that other labs stalled. |
 | K72 | [Looser than they were](../reviews/changed-tests.md): `SeldomAwake.*`, and `test_mail_follows.py`, which no longer has a returning node end its engines. `test_a_copy_with_no_room_to_go_back…` now has one standby node alive. `test_cuts_commit_past_a_sick_node` also excuses a stand-in after a starved standby node's refusal. No test shows that `Ownership::pester` catches a real stale owner. |
 | K71 | [On a crowded machine](tests-on-a-crowded-machine.md), `test_a_half_restored_partner_stays_closed…` failed once, and was not traced. `SlowDisk.EndsADrillOnlyIf…` and `OvertakenReload.ThatWasStoredTooLate…` depend on their seeds. |
