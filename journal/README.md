@@ -160,6 +160,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 
 ## Bugs
 
+- [A busy host's heir called its own good disk old](bugs/a-busy-hosts-heir-called-its-disk-old.md)
 - [A handover waited for the leader's next look](bugs/a-handover-waited-for-the-next-look.md)
 - [N205: the move of a copy delayed a handover, or prevented it](bugs/a-move-delays-a-handover.md)
 - [A node that had just started refused every named key (N250)](bugs/a-starting-node-refused-named-keys.md)

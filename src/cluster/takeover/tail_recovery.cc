@@ -84,8 +84,11 @@ Status TailRecovery::check_is_own(const mirror::Record& record) const {
   return fail("it has records that this node did not write");
 }
 
-// Those that may go on from the end of the disk's last run.
+// Those that may go on from the end of the disk's last run. The tails of a run that an heir has
+// inherited speak of the old owner's disk, which may have gone past the seal.
 mirror::ShardKey TailRecovery::tails_to_collect() const {
+  const bool is_inherited = owner().number() != 0 && owner().began().incarnation() == last_run_;
+  if (is_inherited && rule_holds("an-heir-collects-no-tails")) return {};
   auto is_of_last_run = [this](const mirror::ShardKey& key) {
     return key.epoch() == terms_.epoch.number() && is_own(key) &&
            key.durable().incarnation() == last_run_;
