@@ -39,6 +39,7 @@ def guest(request):
 def install_node(group: Deployment, guest: Guest, *adoptions: str, **options: object) -> None:
     """In the guest, under the packaged units. With no standby, it needs no etcd there."""
     group.init(*adoptions, source_hosts="127.0.0.1", standby_hosts="127.0.0.2",
+               source_etcd="127.0.0.1", standby_etcd="127.0.0.2",
                data_dir="/var/lib/tidemark", check=True, **options)
     group.add_setting("replication", "enabled = false")
     shutil.copytree(group.dir / "hosts" / "127.0.0.1", guest.files / "etc/tidemark")

@@ -22,6 +22,7 @@ printf '%s east.example.org\n' 2001:db8::2 192.0.2.1 >callers.hosts
 with() { unshare --mount sh -c 'mount --bind "$0" /etc/hosts && exec "$@"' "$@"; }
 
 tidemark init --dir group --group mail --source-hosts east.example.org --standby-hosts 127.0.0.2 \
+  --source-etcd east.example.org --standby-etcd 127.0.0.2 \
   --databases db000 --log-size 4MiB --data-size 4MiB --journal-size 16MiB --http \
   --data-dir /mnt/data
 cd group/hosts/east.example.org

@@ -81,7 +81,8 @@ def test_init_names_racks_spreads_etcd_over_them_and_parts_no_database(group: De
                "--adopt", "pg.wal", "1GiB", "h5", "/srv/wal",
                "--adopt", "other", "1GiB", "h5", "/srv/other",
                "--adopt", "pg.data", "1GiB", "h5", "/srv/data",
-               source_hosts="h1..h5", standby_hosts="s1,s2", databases="d1..d9", shards_per_host=3)
+               source_hosts="h1..h5", standby_hosts="s1,s2", standby_etcd="s1",
+               databases="d1..d9", shards_per_host=3)
     config = tomllib.loads((group.dir / "cluster.toml").read_text())
     assert [node.get("rack") for node in config["nodes"].values()] == [*"aabbca", None]
     assert config["sites"]["east"]["etcd"] == ["h1:7401", "h3:7401", "h5:7401"]
@@ -110,6 +111,6 @@ def test_a_group_from_init_runs_with_two_shards_a_host(group: Deployment) -> Non
     (["--rack", "row 1", "h1"], "rack"),
     (["--shards-per-host", "0"], "--shards-per-host")])
 def test_init_refuses_a_bad_rack(group: Deployment, words: list[str], cause: str) -> None:
-    refused = group.init(*words, source_hosts="h1,h2", check=False)
+    refused = group.init(*words, source_hosts="h1,h2,h3", check=False)
     assert refused.returncode != 0 and cause in refused.stderr
     assert not group.dir.exists()

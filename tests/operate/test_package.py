@@ -98,6 +98,7 @@ def test_doctor_run_as_root_checks_what_the_service_user_may_do(package):
     said = once_installed(package, """
         truncate --size 1M /run/roots.img
         tidemark init --dir /run/mail --group mail --source-hosts 127.0.0.1 \\
+          --source-etcd 127.0.0.1 --standby-etcd 127.0.0.2 \\
           --standby-hosts 127.0.0.2 --adopt v 1MiB 127.0.0.1 /run/roots.img >&2
         cp -r /run/mail/hosts/127.0.0.1/. /etc/tidemark
         tidemark doctor --name east-0 2>&1 || chown -R tidemark: /etc/tidemark

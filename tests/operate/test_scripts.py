@@ -63,7 +63,8 @@ def test_a_wrong_command_line_is_refused_in_json() -> None:
 def test_a_users_text_stays_text(tmp_path: Path) -> None:
     folder = tmp_path / 'a "{}" \\ %s\né'
     made = report("done", "init", dir=folder, group="mail", source_hosts="127.0.0.1",
-                  standby_hosts="127.0.0.2", databases="007", log_size="1MiB", data_size="1MiB")
+                  source_etcd="127.0.0.1", standby_hosts="127.0.0.2", standby_etcd="127.0.0.2",
+                  databases="007", log_size="1MiB", data_size="1MiB")
     assert made["dir"] == str(folder) and made["nodes"] == ["east-0", "west-0"]
     assert Path(made["config"]).exists()
     assert report("done", "certs", "renew", dir=folder, days=9)["days"] == 9

@@ -53,7 +53,7 @@ def test_init_spreads_800_volumes_and_gives_each_host_only_its_own_keys(group):
 
 def test_init_takes_ranges_and_lists_from_a_windows_file(group):
     group.init(source_hosts="\ufeff127.0.1.9..127.0.1.10\r\nMBX3\r\n", standby_hosts="::1, [::2]",
-               databases=["db08..db10\r", "archive\r"], http=True)
+               standby_etcd="::1", databases=["db08..db10\r", "archive\r"], http=True)
     config = tomllib.loads((group.dir / "cluster.toml").read_text())
     hosts = ["127.0.1.9", "127.0.1.10", "mbx3", "[::1]", "[::2]"]
     assert [node["address"] for node in config["nodes"].values()] == [f"{h}:7400" for h in hosts]
@@ -98,6 +98,8 @@ def test_init_never_overwrites(group):
     ([], {"source_hosts": "a,A"}, "has a twice"),
     ([], {"standby": "east"}, "different names"),
     ([], {"source_hosts": "../elsewhere"}, "../elsewhere"),
+    ([], {"source_hosts": "a,b"}, "Give --source-etcd three hosts"),
+    ([], {"standby_hosts": "a"}, "Give --standby-etcd three hosts"),
     ([], {"source_hosts": "a,b", "standby_hosts": "b"}, "b is in both sites"),
     ([], {"group": 'x"\ny = 1'}, "cannot be a name"),
     ([], {"data_dir": "data"}, "absolute"),

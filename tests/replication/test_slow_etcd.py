@@ -11,7 +11,8 @@ from harness import BIN, run, wait_until
 def timers_of_init(lab):
     folder = lab.scratch / "init"
     run(BIN / "tidemark", "init", dir=folder, group="mail", source_hosts="127.0.1.1",
-        standby_hosts="127.0.2.1", databases="db000", log_size="4MiB", data_size="4MiB")
+        source_etcd="127.0.1.1", standby_hosts="127.0.2.1", standby_etcd="127.0.2.1",
+        databases="db000", log_size="4MiB", data_size="4MiB")
     text = (folder / "hosts/127.0.2.1/etcd.env").read_text()
     settings = dict(re.findall(r'(?m)^ETCD_(\w+)="(.*)"$', text))
     return settings["HEARTBEAT_INTERVAL"], settings["ELECTION_TIMEOUT"]

@@ -68,9 +68,8 @@ void add_site_options(CLI::App& command, const std::string& role, setup::SitePla
   command.add_option("--" + role, site.name, "The " + role + " site's name")->capture_default_str();
   command.add_option("--" + role + "-hosts", site.hosts, "Its hosts' names or addresses")
       ->required();
-  command.add_option(
-      "--" + role + "-etcd", site.etcd_hosts,
-      "The hosts of its etcd. Default: three, in different racks, or else its first");
+  command.add_option("--" + role + "-etcd", site.etcd_hosts,
+                     "The hosts of its etcd. Default: three of its hosts, in different racks");
 }
 
 }  // namespace

@@ -17,6 +17,8 @@
 namespace tidemark::setup {
 namespace {
 
+constexpr std::size_t kEtcdMembers = 3;  // The fewest that outlast the loss of one.
+
 std::string node_name(const SitePlan& site, std::size_t index) {
   return fmt::format("{}-{}", site.name, index);
 }
@@ -116,6 +118,15 @@ Status check_rack(const Plan& plan, const Rack& rack) {
   return {};
 }
 
+// A site stops with its etcd, and a host that runs the only member is its own witness.
+Status check_etcd(const char* role, const SitePlan& site) {
+  if (!site.etcd_hosts.empty() || site.hosts.size() >= kEtcdMembers) return {};
+  return fail(
+      "site {} has too few hosts for an etcd that outlasts the loss of one machine. Give --{}-etcd "
+      "three hosts, which need not be nodes. For a trial, give it one",
+      config::quote(site.name), role);
+}
+
 Status check_plan(const Plan& plan) {
   if (plan.source.name == plan.standby.name) return fail("the two sites need different names");
   for (const SitePlan* site : {&plan.source, &plan.standby}) {
@@ -143,7 +154,8 @@ Status check_plan(const Plan& plan) {
                   config::quote(adoption.host));
     }
   }
-  return {};
+  TRY(check_etcd("source", plan.source));
+  return check_etcd("standby", plan.standby);
 }
 
 std::vector<std::string> etcd_hosts_of(const Plan& plan, const SitePlan& site) {
@@ -155,7 +167,7 @@ std::vector<std::string> etcd_hosts_of(const Plan& plan, const SitePlan& site) {
     (rack.empty() || racks.insert(rack).second ? hosts : others).push_back(host);
   }
   hosts.insert(hosts.end(), others.begin(), others.end());
-  hosts.resize(hosts.size() < 3 ? 1 : 3);  // Two members would stop when either did.
+  hosts.resize(kEtcdMembers);
   return hosts;
 }
 
