@@ -152,7 +152,8 @@ def test_exports_takes_no_name_from_a_standby_that_has_missed_a_restore(lab):
     assert "db001.data" in listed and VOLUME not in listed
     lab.kill("east-etcd")
     said = lab.tidemark("exports", site="east", check=False)
-    assert VOLUME not in said.stdout or "mbx000 are as the standby last knew them" in said.stderr
+    assert VOLUME not in said.stdout and "db001.data" in said.stdout
+    assert said.returncode == 1 and "mbx000 are left out" in said.stderr
 
 
 def test_a_promotion_renames_the_exports_and_a_restore_that_loses_nothing_does_not(lab):

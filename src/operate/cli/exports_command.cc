@@ -107,7 +107,7 @@ class Witnesses {
                            wire::owner_number(own_.epoch, shard) != 0;
     const bool knows = standby_.role == wire::Role::kStandby && !is_moving &&
                        standby_.epoch.number() == own_.epoch.number() &&
-                       standby_.node_of_shard.contains(shard) && !has_missed_a_restore(shard);
+                       standby_.node_of_shard.contains(shard) && !may_have_missed_a_restore(shard);
     if (knows) return &standby_;
     // A new group's source waits for its standby. Its names are known once its store is open.
     const bool may_be_new = own != nullptr && own->phase() == Shard::STARTING &&
@@ -116,9 +116,6 @@ class Witnesses {
                             standby_.state == status::State::kUnreachable;
     return may_be_new ? &own_ : nullptr;
   }
-
-  // The standby gives its names, and etcd cannot say whether a restore has ended those.
-  bool is_unsure_of(const std::string& shard) const { return find(shard) == &standby_ && !ended_; }
 
   bool may_soon_know_more() const {
     return std::ranges::any_of(std::views::keys(config_.shards), [this](const std::string& name) {
@@ -162,11 +159,13 @@ class Witnesses {
         [&](auto done) { restore::read_ended_names(session.etcd_of(site), done); });
   }
 
-  bool has_missed_a_restore(const std::string& shard) const {
+  // Only the source's etcd can tell.
+  bool may_have_missed_a_restore(const std::string& shard) const {
+    if (!ended_) return true;
     const auto& lives = standby_.coverage.lives;
     return std::ranges::any_of(config_.shards.at(shard).volumes, [&](const config::Volume& volume) {
       const std::string life = lives.contains(volume.name) ? lives.at(volume.name) : "";
-      return ended_ && ended_->contains(status::export_name(volume.name, life));
+      return ended_->contains(status::export_name(volume.name, life));
     });
   }
 
@@ -203,7 +202,7 @@ Status print_exports(const Invocation& invocation, const Options& options) {
   }
   const Witnesses& witnesses = *asked;
   const status::SiteStatus& status = witnesses.site();
-  std::vector<std::string> unknown, unsure;
+  std::vector<std::string> unknown;
   for (const auto& [name, shard] : session.config().shards) {
     const std::string& owner = node_for(session.config(), status, shard);
     if (!options.node.empty() && owner != options.node) continue;
@@ -212,7 +211,6 @@ Status print_exports(const Invocation& invocation, const Options& options) {
       unknown.push_back(name);
       continue;
     }
-    if (witnesses.is_unsure_of(name)) unsure.push_back(name);
     const status::Coverage& coverage = witness->coverage;
     const config::Node& node = session.config().nodes.at(owner);
     if (options.uses_tls && !node.nbds_address) return fail("{} has no nbds_address", owner);
@@ -249,12 +247,6 @@ Status print_exports(const Invocation& invocation, const Options& options) {
     }
   }
   report() = all;
-  if (!unsure.empty()) {
-    fmt::print(stderr,
-               "tidemark: the exports of {} are as the standby last knew them, since etcd does not "
-               "answer. If a restore has just renamed them, their node refuses these names\n",
-               status::name_a_few(unsure));
-  }
   if (unknown.empty()) return {};
   return fail("the exports of {} are left out, as no node can tell their present names{}",
               status::name_a_few(unknown), causes_of(status));
