@@ -213,6 +213,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [0.2.0 opened an upgraded disk, and served half a rollback (N154)](bugs/earlier-release-opens-an-upgraded-disk.md)
 - [N156: what the oracle excused beside a rollback](bugs/excuses-beside-a-rollback.md)
 - [Expired certificates gave two false reports (N128)](bugs/expired-certificates-misreported.md)
+- [`exports` listed a name that a restore had ended (K64)](bugs/exports-listed-an-ended-name.md)
 - [`exports` was late to name an heir (N251)](bugs/exports-was-late-to-name-an-heir.md)
 - [A first copy waited 5 s at each bad block (K55)](bugs/first-copy-waits-at-each-bad-block.md)
 - [A restore took a copy's first image for none (N143)](bugs/first-image-taken-for-none.md)
@@ -271,6 +272,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [One hung standby disk hung `promote --at` and `rollback`](bugs/hung-standby-disk-hangs-going-back.md)
 - [A stall of every standby disk moved a stream to the other copy](bugs/idle-partner-passes-for-prompt.md)
 - [An incremental backup reads empty space](bugs/incremental-backup-reads-holes.md)
+- [`init` gave a site of one or two hosts a single etcd member (U1, K10, U8)](bugs/init-gave-a-small-site-one-etcd-member.md)
 - [`systemctl isolate` stops the engines for good (N87)](bugs/isolate-stops-the-engines.md)
 - [A journal that shared its blocks failed writes on a full disk (N36)](bugs/journal-shares-its-blocks.md)
 - [K1: a flipped bit is served, and copied over the good copies](bugs/k01-rot-is-served.md)
@@ -389,6 +391,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [After the upgrade, `attach` served half a rollback that 0.2.0 had promoted (N105)](bugs/promoted-half-rollback-of-0.2.0.md)
 - [A promoted site cannot roll back until the rejoin (N83)](bugs/promoted-site-cannot-roll-back.md)
 - [N159: a promoted site made no snapshots, points or backups](bugs/promoted-site-keeps-no-past.md)
+- [A promoted trial's folder was taken beside an empty etcd (K16)](bugs/promoted-trial-beside-an-empty-etcd.md)
 - [N265: a promotion waited for a vote of the dead site](bugs/promotion-awaited-a-dead-voter.md)
 - [A promotion in the middle of a handover left no salvage](bugs/promotion-in-mid-handover.md)
 - [After a promotion, a damaged owner overwrote its sound second copy with marks](bugs/promotion-marks-the-second-copy.md)

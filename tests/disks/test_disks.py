@@ -342,6 +342,7 @@ def test_site_promoted_without_etcd_takes_an_empty_cluster(lab):
     lab.promote(without_etcd=True)
     write_mail(lab, site="west")
     lab.stop("west")
+    (lab.dir / "data/west-0/trust-this-folder").touch()
     lab.start("west")
     lab.confirm("west")
     lab.wait_for_status("west", serving=True, epoch=2)

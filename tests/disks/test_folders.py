@@ -267,6 +267,29 @@ def test_a_trials_folder_is_not_taken_while_etcd_cannot_tell(lab: Lab, etcd: str
     lab.wait_for_status("west", promotable=True)
 
 
+@pytest.mark.parametrize("node, site", [("west-0", "west"), ("east-0", "east")])
+def test_a_promoted_trials_folder_is_not_taken_beside_an_empty_etcd(lab: Lab, node: str,
+                                                                    site: str) -> None:
+    lab.up(hosts=1, standby_nodes=1, volume_size="4MiB")
+    lab.wait_until_replicated()
+    lab.promote()
+    lab.wait_for_status("east", state="fenced")
+    lab.stop(node)
+    lab.kill("all")
+    lab.wipe(f"{site}-etcd")  # All that is left of the trial is this node's folder.
+    folder = lab.dir / "data" / node
+    for is_from_before_stamps in False, True:
+        lab.kill(node)
+        if is_from_before_stamps:
+            (folder / "shards/mbx000/owner").unlink()
+        logged = len(lab.log(node))
+        lab.start(site, check=False)
+        wait_until(lambda: "nobody who answers knows its promotion" in lab.log(node)[logged:],
+                   "it to wait")
+    (folder / "trust-this-folder").touch()
+    lab.wait_for_status(site, epoch=2)
+
+
 def test_the_operator_vouches_for_a_folder_that_nobody_knows(lab):
     lab.up(hosts=1, volume_size="4MiB")
     lab.kill("west-0")

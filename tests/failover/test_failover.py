@@ -159,6 +159,7 @@ def test_promote_without_etcd_when_it_is_gone(lab):
     assert_takes_writes(lab)
 
     lab.kill("west")
+    (lab.dir / "data/west-0/trust-this-folder").touch()
     lab.start("west")  # With a new, empty etcd.
     lab.confirm("west")
     lab.wait_for_status("west", serving=True, epoch=2)

@@ -48,6 +48,7 @@ def test_old_primary_returns_with_its_backlog_and_changes_nothing(lab, west_mean
     promoted = digests(lab, "west")
     if west_meanwhile == "loses its etcd":
         lab.wipe("west-etcd")
+        (lab.dir / "data/west-0/trust-this-folder").touch()  # For its next start.
     if west_meanwhile != "runs":
         restart(lab, "west", serving=True)
 
@@ -106,8 +107,10 @@ def test_fenced_site_stays_fenced_on_its_own_and_cannot_be_promoted(lab):
     assert "still connected" in lab.promote().stdout
     await_refusal_of_writes(lab)
     lab.link("down")
-    for lose in (lab.kill, lab.wipe):
-        lose("east-etcd")
+    for loss in "kill", "wipe":
+        lab.command(loss, "east-etcd")
+        if loss == "wipe":
+            (lab.dir / "data/east-0/trust-this-folder").touch()
         restart(lab, "east", state="fenced", promotable=False, serving=False, epoch=2)
         await_refusal_of_writes(lab)
         for without_etcd in (False, True):

@@ -17,6 +17,8 @@ namespace {
 
 constexpr Nanos kPatience = 1s;
 constexpr Nanos kRetryDelay = 500ms;
+constexpr const char* kUnknownPromotion = "nobody who answers knows its promotion";
+constexpr const char* kUnknownCut = "nobody who answers knows its committed cut";
 
 bool is_same_promotion(wire::Epoch a, wire::Epoch b) {
   a.clear_heirs();
@@ -113,7 +115,6 @@ void Provenance::ask_etcd(Callback<> done) {
   }));
   site::read_record(env_.etcd, round_.guard([this, one_done](const auto& stored) {
     findings_.has_answer |= stored.has_value();
-    findings_.has_etcd_answered = stored.has_value();
     if (stored && stored->exists()) weigh_record("etcd", stored->record, true);
     one_done();
   }));
@@ -161,7 +162,6 @@ void Provenance::weigh_record(const std::string& who, const wire::SiteRecord& th
                               bool is_of_this_site) {
   const wire::CutName& cut = record_.committed();
   findings_.has_answer = true;
-  findings_.has_site_committed |= is_of_this_site && theirs.committed().number() != 0;
   auto is_known = [&](const wire::CutName& own) {
     return own.number() != 0 && own.term() == theirs.committed().term();
   };
@@ -205,11 +205,10 @@ void Provenance::vouch() {
 std::string Provenance::reason_to_hold_unlisted() const {
   if (wire::role_of(record_, self_.site) == wire::Role::kStandby &&
       record_.committed().number() != 0) {
-    return "nobody who answers knows its committed cut";
+    return kUnknownCut;
   }
-  return record_.epoch().number() > 1 && record_.epoch().source_site() == self_.site
-             ? findings_.objection
-             : "";
+  if (record_.epoch().number() == 1) return "";
+  return findings_.objection.empty() ? kUnknownPromotion : findings_.objection;
 }
 
 std::string Provenance::reason_to_wait() const {
@@ -219,14 +218,11 @@ std::string Provenance::reason_to_wait() const {
   if (question_.doubt == Doubt::kUnlisted) return reason_to_hold_unlisted();
   if (!findings_.objection.empty()) return findings_.objection;
   if (is_stranger) return "nobody who answers knows it";
-  if (wire::check_warrant(env_.network, record_.epoch())) return "";
   if (findings_.is_group_upgraded && question_.doubt == Doubt::kNeverStamped)
     return "nobody who answers knows its shards";
-  // Those who would know it may only be slow.
-  if (!had_stamp && record_.committed().number() != 0) {
-    if (findings_.has_site_committed) return "nobody who answers knows its committed cut";
-    if (!findings_.has_etcd_answered) return "neither etcd nor a node that knows it answers";
-  }
+  // Those who would know it may only be slow, and an empty etcd may have forgotten it.
+  if (!had_stamp && record_.epoch().number() > 1) return kUnknownPromotion;
+  if (!had_stamp && record_.committed().number() != 0) return kUnknownCut;
   const bool is_first_standby =
       record_.epoch().number() == 1 && record_.epoch().source_site() != self_.site;
   return findings_.has_answer || is_first_standby ? "" : "neither etcd nor another node answers";

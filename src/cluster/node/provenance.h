@@ -13,14 +13,13 @@
 //   the operator signed its epoch, and it is no older shard                    | is taken
 //   the group is in a later epoch, in which it can only be an old disk         | is taken
 //   someone is in an earlier epoch, or knows other runs or only earlier cuts   | waits
-//   the operator signed its epoch                                              | is taken
 //   it missed the group's upgrade                                              | waits
-//   it holds a committed cut, unless etcd answers and the site has none yet    | waits
+//   it holds a promotion or a committed cut, and has never had a stamp         | waits
 //   nobody answers, and it would serve or fence                                | waits
 //   anything else                                                              | is taken
 //
 // A folder whose stamps all fit is in doubt only because etcd's list of folders is lost or silent.
-// Unless someone knows it, it waits if it could be promoted, or if someone denies its promotion.
+// Unless someone knows it, it waits if it could be promoted, or if it holds a promotion.
 #pragma once
 
 #include "group/lines.h"
@@ -58,8 +57,6 @@ class Provenance {
     bool is_vouched_for = false;
     bool is_outdated = false;
     bool has_answer = false;
-    bool has_etcd_answered = false;
-    bool has_site_committed = false;
     bool is_group_upgraded = false;
     std::string objection;
   };
