@@ -374,6 +374,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Open bugs, worst first](bugs/open.md)
 - [The oracle forgot that a part of a cut was half rolled back](bugs/oracle-forgets-a-torn-part.md)
 - [N183: the oracle blamed a local copy that held the promoted cut](bugs/oracle-forgot-an-unread-start.md)
+- [Four seeds that the oracle judged wrongly (N284)](bugs/oracle-of-four-seeds.md)
 - [U2 and U3: a shutdown stranded a mount, and one waiting shard kept every database down](bugs/order-of-the-units.md)
 - [A link outage was blamed on a source's full or hung disk](bugs/outage-blamed-on-a-disk.md)
 - [A shard was left behind 80 ms after the link returned](bugs/outage-counted-against-a-shard.md)

@@ -168,7 +168,9 @@ Status check_set_aside(Cluster& cluster) {
     if (disk.peek(folder + "/.listed") != nullptr) {
       oracle.check_salvage(epoch, name, lay(*promoted), may_be_mixed);
     } else if (left_with) {
-      oracle.check_salvage(epoch, name, lay(*left_with), may_be_mixed);
+      // No store reads these volumes any more, so none has marked what a strike has cost them.
+      const Holes struck = cluster.hosts().wounds().unreliable(node, part);
+      oracle.check_salvage(epoch, name, lay(with_marks(*left_with, part, struck)), may_be_mixed);
     } else {
       oracle.check_unlisted_set_aside(epoch, part, lay);
     }

@@ -51,5 +51,13 @@ TEST_F(DepartedCopy, IsNotTakenAtItsWord) {
   EXPECT_FALSE(check_set_aside(cluster));
 }
 
+TEST_F(DepartedCopy, IsExcusedTheBlockThatAStrikeHitAndNoOther) {
+  disk().flip_bit(folder_of("s0") + "/volumes/s0.data", 440 * kKiB);
+  cluster.hosts().wounds().note_rot("east-0", "s0.data", 440 * kKiB);
+  EXPECT_OK(check_set_aside(cluster));
+  disk().flip_bit(folder_of("s0") + "/volumes/s0.data", 444 * kKiB);
+  EXPECT_FALSE(check_set_aside(cluster));
+}
+
 }  // namespace
 }  // namespace tidemark::simulator

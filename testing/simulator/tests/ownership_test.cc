@@ -44,5 +44,43 @@ TEST(StaleClients, ExposeAnOldOwnerThatAnswers) {
   EXPECT_THAT(verdict.error().message, testing::HasSubstr("east-0 answers for s0.log"));
 }
 
+// The two volumes of a database move, one after the other. The answers are made up.
+class TwoHandovers : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster.start(kLight));
+    ownership.on_success(begin("data", "east-0", "data@1"))();
+  }
+
+  Tenancy& begin(const std::string& volume, const std::string& node, const std::string& name) {
+    cluster.run_for(10ms);
+    Tenancy& tenancy = ownership.begin_tenancy(1, {volume, volume, {{volume, kMiB, "mail"}}}, node);
+    tenancy.names = {name};
+    cluster.run_for(10ms);
+    return tenancy;
+  }
+
+  Cluster cluster;
+  std::vector<std::string> reports;
+  Ownership ownership{cluster.hosts(), [this](const std::string& one) { reports.push_back(one); }};
+};
+
+TEST_F(TwoHandovers, AnHeirsFirstAnswerMayComeAfterTheNextHandoverButNoLaterRequestSucceeds) {
+  Tenancy& heir = begin("data", "east-1", "data@2");
+  Callback<> late_answer = ownership.on_success(heir);
+  ownership.on_success(begin("log", "east-1", "log@2"))();
+  ownership.on_success(begin("log", "east-2", "log@3"))();
+  cluster.run_for(10ms);
+  late_answer();
+  EXPECT_THAT(reports, testing::IsEmpty());
+  ownership.on_success(heir)();
+  EXPECT_THAT(reports, testing::ElementsAre(testing::HasSubstr("east-1 answers for data@2")));
+}
+
+TEST_F(TwoHandovers, AnHeirMayNotKeepTheOldOwnersName) {
+  ownership.on_success(begin("data", "east-1", "data@1"))();
+  EXPECT_THAT(reports, testing::Contains(testing::HasSubstr("east-1 answers for data@1")));
+}
+
 }  // namespace
 }  // namespace tidemark::simulator

@@ -87,5 +87,22 @@ TEST(Oracle, ALocalCopyThatMissedTheRollbackOfAWithheldPartStillHasThePromotedCu
   EXPECT_OK(oracle.verdict());
 }
 
+TEST(Oracle, ARollbackThatChangesNothingLeavesWhatTheLastOneBroughtAndNothingOlder) {
+  for (const bool is_older : {false, true}) {
+    Cluster cluster(1, kOnePair);
+    ASSERT_OK(cluster.start(kLight));
+    ASSERT_OK(cluster.catch_up());
+    const Image older = committed_image(cluster);
+    const Image brought(older.size(), 'x');
+    Oracle& oracle = cluster.oracle();
+    oracle.expect_rollback({{"s0", brought}}, /*is_withheld=*/true);
+    oracle.note_rolled_back(1, "s0");
+    oracle.expect_rollback({{"s0", Image(older.size(), 'y')}}, /*is_withheld=*/false);
+    oracle.reopen(oracle.epoch(), cluster.hosts().parts().at("s0"), "east-0",
+                  is_older ? older : brought);
+    EXPECT_EQ(oracle.verdict().has_value(), !is_older);
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
