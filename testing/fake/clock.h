@@ -4,6 +4,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "env/loop.h"
@@ -19,7 +20,7 @@ class Clock final : public env::Clock {
   Nanos steady() const override {
     const Nanos run = std::max(scheduler_.now() - runs_from_, Nanos{});
     const double drift = static_cast<double>(run.count()) * drift_ppm_ / 1e6;
-    return steady_base_ + run + Nanos(static_cast<std::int64_t>(drift));
+    return steady_base_ + run + job_has_taken_ + Nanos(static_cast<std::int64_t>(drift));
   }
   Nanos boot() const override {
     const Nanos boottime = scheduler_.now() + boot_offset_ + slewed_by();
@@ -59,6 +60,10 @@ class Clock final : public env::Clock {
   }
   void step_wall(Nanos either_way) { wall_offset_ += either_way; }
 
+  // A job runs whole at one true time, but sees on steady() what it has waited for so far.
+  void delay_job(Nanos wait) { job_has_taken_ += wait; }
+  Nanos end_job() { return std::exchange(job_has_taken_, 0ns); }
+
   void reboot() {
     boot_id_ = scheduler_.random().next();
     runs_from_ = scheduler_.now();
@@ -72,13 +77,14 @@ class Clock final : public env::Clock {
            duration_cast<Nanos>((scheduler_.now() - slews_from_) * (slew_ppm_ / 1e6));
   }
   void rebase() {
-    steady_base_ = steady();
+    steady_base_ = steady() - job_has_taken_;
     runs_from_ = std::max(runs_from_, scheduler_.now());
   }
 
   Scheduler& scheduler_;
   Nanos steady_base_{};  // The reading at true time runs_from_.
   Nanos runs_from_{};
+  Nanos job_has_taken_{};
   double drift_ppm_ = 0;
   Nanos boot_offset_{};
   Nanos suspended_{};

@@ -64,7 +64,17 @@ class Disk::File final : public env::File {
     TRY(begin_change());
     content_.write(offset, data);
     disk_.counters_.bytes_written += data.size();
+    if (is_volume_) ++disk_.cached_volume_writes_[inode_->number];
     return {};
+  }
+
+  Status write_scattered(std::span<const env::Write> writes) override {
+    if (!is_volume_ || is_device()) return env::File::write_scattered(writes);
+    const std::int64_t cached = std::exchange(disk_.cached_volume_writes_[inode_->number], 0);
+    Status written = env::File::write_scattered(writes);
+    start_writeback();
+    disk_.cached_volume_writes_[inode_->number] = cached;
+    return written;
   }
 
   Status zero(env::Range range) override {
@@ -115,11 +125,15 @@ class Disk::File final : public env::File {
     return content_.next_data(offset);
   }
 
-  void start_writeback() override {}
+  void start_writeback() override {
+    const auto cached = disk_.cached_volume_writes_.extract(inode_->number);
+    if (cached && disk_.on_volume_writes_) disk_.on_volume_writes_(cached.mapped());
+  }
 
   Status sync() override {
     TRY(begin_change());
     ++disk_.counters_.syncs;
+    start_writeback();
     if (!disk_.random_.chance(disk_.faults_.sync_error_chance)) {
       content_.sync();
       return {};
@@ -172,6 +186,7 @@ class Disk::File final : public env::File {
   SparseFile& content_;
   std::string path_;
   std::uint64_t generation_;
+  bool is_volume_ = path_.contains("/volumes/");
 };
 
 Status Disk::check_running(const std::string& path) const {

@@ -11,6 +11,7 @@
 
 #include <cerrno>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -90,6 +91,8 @@ class Disk final : public env::Disk {
 
   // For each call that could wait for a real device, with its path.
   void on_call(std::function<void(const std::string&)> hook) { on_call_ = std::move(hook); }
+  // When so many writes to files in a folder "volumes" reach the device, past the cache or from it.
+  void on_volume_writes(Callback<std::int64_t> hook) { on_volume_writes_ = std::move(hook); }
 
   void flip_bit(const std::string& path, std::uint64_t offset, unsigned bit = 0);
   void spoil_sector(const std::string& path, std::uint64_t offset);  // 4 KiB of garbage.
@@ -132,6 +135,8 @@ class Disk final : public env::Disk {
   std::uint64_t crash_at_ = 0;
   Callback<Crash> on_crash_;
   std::function<void(const std::string&)> on_call_;
+  Callback<std::int64_t> on_volume_writes_;
+  std::map<std::uint64_t, std::int64_t> cached_volume_writes_;  // By inode number.
 };
 
 }  // namespace tidemark::fake

@@ -81,8 +81,10 @@ class Loop::Worker final : public env::Worker {
       loop_.is_in_job_ = true;
       work();
       loop_.is_in_job_ = false;
-      if (loop_.timing_.disk > Nanos{} && loop_.disk_.counters() != before) {
-        wait_out(loop_.timing_.disk, loop_.scheduler_.now());
+      const Nanos for_volumes = loop_.clock_.end_job();
+      if (for_volumes > Nanos{} ||
+          (loop_.timing_.disk > Nanos{} && loop_.disk_.counters() != before)) {
+        wait_out(loop_.timing_.disk, loop_.scheduler_.now() + for_volumes);
       }
     });
     if (!done) return;
@@ -101,11 +103,11 @@ class Loop::Worker final : public env::Worker {
     }));
   }
 
-  // `length` is a setting, which may change meanwhile.
+  // `length` is a setting, which may change meanwhile. `since` may be yet to come.
   void wait_out(const Nanos& length, Nanos since) {
     Scheduler& scheduler = loop_.scheduler_;
     scheduler.cancel(wait_);
-    const Nanos left = length - (scheduler.now() - since);
+    const Nanos left = std::min<Nanos>(length, 24h * 365) - (scheduler.now() - since);
     if (left <= Nanos{}) return release_one();
     wait_ = loop_.at(scheduler.now() + std::min<Nanos>(left, 20ms),
                      [this, &length, since] { wait_out(length, since); });

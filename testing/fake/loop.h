@@ -4,6 +4,7 @@
 #pragma once
 
 #include "env/loop.h"
+#include "fake/clock.h"
 #include "fake/disk.h"
 #include "fake/scheduler.h"
 
@@ -19,14 +20,17 @@ struct Timing {
   double slow_job_chance = 0.002;  // Of waiting `slow_job` more, before the job or before `done`.
   Delay slow_job{1ms, 30ms};
   bool spares_urgent_jobs = false;  // From being slow.
-  Nanos disk{};     // For each job that uses it. Lowering it also ends the waits under way.
+  Nanos disk{};  // For each job that uses it. Lowering it also ends the waits under way.
+  // For each write to a volume, once it has to reach the device. The journal stays quick.
+  Nanos volume_write{};
   Nanos network{};  // Added to all that the machine sends to another.
 };
 
 class Loop final : public env::Loop {
  public:
-  Loop(Scheduler& scheduler, const Process& process, const Timing& timing, const Disk& disk)
-      : scheduler_(scheduler), process_(process), timing_(timing), disk_(disk) {}
+  Loop(Scheduler& scheduler, const Process& process, const Timing& timing, const Disk& disk,
+       Clock& clock)
+      : scheduler_(scheduler), process_(process), timing_(timing), disk_(disk), clock_(clock) {}
 
   void post(Callback<> task) override { at(scheduler_.now(), std::move(task)); }
   std::unique_ptr<env::Timer> timer(Callback<> on_fire) override;
@@ -47,6 +51,7 @@ class Loop final : public env::Loop {
   const Process& process_;
   const Timing& timing_;
   const Disk& disk_;
+  Clock& clock_;
   bool is_in_job_ = false;
 };
 

@@ -43,6 +43,9 @@ Machine::Machine(World& world, Process identity)
     if (world_.scheduler_.running() != &run().process || run().loop.is_in_job()) return;
     paths_used_on_loop_.insert(path);
   });
+  disk_.on_volume_writes([this](std::int64_t writes) {
+    if (run().loop.is_in_job()) clock_.delay_job(writes * timing_.volume_write);
+  });
   start();
 }
 

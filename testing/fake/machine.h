@@ -56,7 +56,8 @@ class Machine {
  private:
   struct Run {
     Run(Machine& machine, Scheduler& scheduler)
-        : process(machine.identity_), loop(scheduler, process, machine.timing_, machine.disk_) {
+        : process(machine.identity_),
+          loop(scheduler, process, machine.timing_, machine.disk_, machine.clock_) {
       process.network_delay = &machine.timing_.network;
     }
     Process process;

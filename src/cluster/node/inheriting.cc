@@ -34,7 +34,7 @@ Status Inheriting::follow() {
   }
   copy_.disk.save_state(lifetime_.guard([this] {
     stage_ = kApplying;
-    store().come_to_rest();
+    store().hurry_to_graft();
     on_store_progress();
   }));
   return {};

@@ -1,4 +1,4 @@
-// The role of a local copy to which the shard was handed: applies all that it holds, and then takes
+// The role of a local copy to which the shard was handed: empties its journal, and then takes
 // the old owner's place in one step, with a journal that goes on at the seal. Until that step it is
 // a local copy still, so a restart begins again, and the shard can be handed back.
 #pragma once

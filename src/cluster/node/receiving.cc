@@ -239,6 +239,7 @@ Status Receiving::start() {
   replica_ = std::move(*replica);
   if (!takes_cuts()) first_channel_ = replica_->inbox().durable().channel();
   if (is_second_copy) room_timer_->set(kRoomInterval);
+  if (is_second_copy) store().keep_ready_for_graft();
   return disk.history().follow(replica_->inbox(), replica_->vitals(), is_second_copy);
 }
 

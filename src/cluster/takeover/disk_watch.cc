@@ -20,9 +20,10 @@ void DiskWatch::look(Nanos now, bool is_awaited, bool is_aside) {
   if (is_aside && was_sync_overdue_ && !is_syncing && store_.has_room(0, 1)) store_.append_note({});
 
   // A thread that is slow may keep the probe waiting behind work that it does get done.
-  const bool has_applied = std::exchange(applied_, store_.applied()) != store_.applied();
+  const std::uint64_t work_done = store_.work_done();
+  const bool has_worked = std::exchange(work_done_, work_done) != work_done;
   const bool is_wanted = is_awaited || is_journal_full();
-  if (probed_at_ && (has_applied || (!is_wanted && !is_aside))) probed_at_ = now;
+  if (probed_at_ && (has_worked || (!is_wanted && !is_aside))) probed_at_ = now;
   awaited_since_ = is_wanted ? awaited_since_.value_or(now) : std::optional<Nanos>();
   if (probed_at_ || now - awaited_since_.value_or(now) < kProbeAfter) return;
   if (!rule_holds("probe-the-applier")) return;

@@ -36,7 +36,7 @@ class DiskWatch {
   std::string folder_;  // The store's.
   Nanos now_{};
   Lsn durable_{};
-  Lsn applied_{};
+  std::uint64_t work_done_ = 0;
   std::optional<Nanos> syncing_since_;
   std::optional<Nanos> awaited_since_;
   std::optional<Nanos> probed_at_;  // While a job waits for that thread.

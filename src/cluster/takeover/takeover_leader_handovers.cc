@@ -96,6 +96,10 @@ std::optional<Prospect> TakeoverLeader::prospect_of(const std::string& shard) co
   Prospect prospect{.obstacle = obstacle_to_moving(shard),
                     .why_not_unasked = why_not_unasked(key, group_.move_after, env_.clock.wall()),
                     .due_in = due_in(state)};
+  if (key.state() == mirror::ShardKey::HANDING_OVER && !prospect.obstacle.empty()) {
+    prospect.obstacle = fmt::format("{} has yet to serve it, and it cannot go back to {}: {}",
+                                    key.owner().node(), key.heir_terms().heir(), prospect.obstacle);
+  }
   if (!is_due(state)) return prospect;
   const std::string staying = companion_that_stays(shard);
   if (!staying.empty()) {

@@ -331,15 +331,19 @@ void locate_shards(const config::Config& config, const Copies& copies, const Ans
 }
 
 // For a moment both answer, and the shard does not count as serving.
-void note_returns(const Copies& copies, const Shards& shards, SiteStatus& status) {
+void note_returns(const config::Config& config, const Copies& copies, const Shards& shards,
+                  SiteStatus& status) {
   Grouped returning;
   for (const auto& [name, shard] : shards) {
     auto is_coming_back = [](const Copy& copy) {
       return !copy.shard->is_absent() && copy.shard->phase() != Shard::STOPPED;
     };
-    if (!shard->is_stand_in() || std::ranges::none_of(copies.at(name), is_coming_back)) continue;
-    returning.add(name,
-                  {kShardStarting, "its node is back, but the leader still stands in for it"});
+    const auto starting = std::ranges::find_if(copies.at(name), is_coming_back);
+    if (!shard->is_stand_in() || starting == copies.at(name).end()) continue;
+    const bool is_home = starting->node == config::home_of(config.shards.at(name), status.site);
+    returning.add(
+        name, {kShardStarting, (is_home ? "its node is back" : starting->node + " is starting it") +
+                                   ", but the leader still stands in for it"});
   }
   returning.append_to(status.problems);
 }
@@ -589,7 +593,7 @@ SiteStatus summarize_one_image(const config::Config& config, const std::string& 
   std::deque<Shard> merged;
   for (const auto& [name, all] : copies) shards[name] = &merged.emplace_back(merge(all));
   locate_shards(config, copies, answers, status);
-  note_returns(copies, shards, status);
+  note_returns(config, copies, shards, status);
   note_quiescence(members, shards, status);
   status.complete_cut = newest_complete_cut(members, copies, answers.highest);
 

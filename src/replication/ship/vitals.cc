@@ -28,12 +28,12 @@ void Vitals::watch() {
   timer_->set(kInterval);
 }
 
-void Vitals::Standstill::note(Lsn mark, Lsn goal, Nanos now) {
-  if (std::exchange(at, mark) != mark || mark >= goal) from.reset();
-  if (mark < goal && !from) from = now;
+void Vitals::Standstill::note(std::uint64_t mark, bool has_work, Nanos now) {
+  if (std::exchange(at, mark) != mark || !has_work) from.reset();
+  if (has_work && !from) from = now;
 }
 
-bool Vitals::Standstill::has_lasted(Lsn mark, Nanos since) const {
+bool Vitals::Standstill::has_lasted(std::uint64_t mark, Nanos since) const {
   return mark == at && from && *from <= since;
 }
 
@@ -46,8 +46,9 @@ const char* Vitals::describe(Symptom symptom) {
 Vitals::Symptom Vitals::lasting_symptom() const {
   const store::Store& store = inbox_.store();
   const Nanos now = env_.clock.steady();
-  const bool stands_still = applying_.has_lasted(store.applied(), now - site::kLongestStall) ||
-                            checkpointing_.has_lasted(store.tail(), now - kCheckpointPatience);
+  const bool stands_still =
+      applying_.has_lasted(store.work_done(), now - site::kLongestStall) ||
+      checkpointing_.has_lasted(std::to_underlying(store.tail()), now - kCheckpointPatience);
   if (stands_still && store.space_wanted() == 0 && !stalls_.is_stalling())
     return Symptom::kHungDisk;
   return last_symptom_at_ - first_symptom_at_ >= 1s ? sickness_ : Symptom::kNone;
@@ -75,8 +76,8 @@ void Vitals::examine() {
   const bool has_moved = std::exchange(durable_, durable) != durable;
   stuck_for_ = has_work && !has_moved ? stuck_for_ + kInterval : 0ns;
   const store::Store& store = inbox_.store();
-  applying_.note(store.applied(), store.scheduled(), now);
-  checkpointing_.note(store.tail(), store.applied(), now);
+  applying_.note(store.work_done(), store.applied() < store.scheduled(), now);
+  checkpointing_.note(std::to_underlying(store.tail()), store.tail() < store.applied(), now);
 
   const bool was_sick = is_sick();
   if (const Symptom found = symptom(now); found != Symptom::kNone) {

@@ -40,10 +40,10 @@ class Vitals {
 
   // A mark of the store that has work before it, and since when it has stood there.
   struct Standstill {
-    void note(Lsn mark, Lsn goal, Nanos now);
-    bool has_lasted(Lsn mark, Nanos since) const;
+    void note(std::uint64_t mark, bool has_work, Nanos now);
+    bool has_lasted(std::uint64_t mark, Nanos since) const;
 
-    Lsn at{};
+    std::uint64_t at = 0;
     std::optional<Nanos> from;
   };
 

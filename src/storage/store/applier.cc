@@ -10,17 +10,24 @@
 #include "store/copying.h"
 #include "store/displaced.h"
 #include "store/staged_image.h"
+#include "store/watched_image.h"
 
 namespace tidemark::store {
 namespace {
 
 constexpr std::ptrdiff_t kBatchRecords = 8192;  // Zeroes take little journal, and as much time.
+constexpr std::ptrdiff_t kLeastBatchRecords = 64;
+constexpr std::ptrdiff_t kStepsInBatch = 2;  // Where the volumes are too slow for one.
 constexpr std::uint64_t kLeastBatchBytes = 64 * kKiB;
 constexpr std::uint64_t kMostBatchBytes = 16 * kMiB;
 constexpr std::uint64_t kBatchBytesInNode = 192 * kMiB;  // Several shards keep a disk busy anyway.
 constexpr std::size_t kMostLayers = 16;  // Beyond these, records wait for the oldest to drain.
 // Ahead of the device. A checkpoint waits for them, and the journal's room for that.
 constexpr std::uint64_t kMostDirtyBytes = 8 * kMiB;
+// So does a graft. These are a moment's work even for a hard disk.
+constexpr std::uint64_t kMostDirtyBytesWhenReady = kMiB;
+constexpr std::ptrdiff_t kMostCachedRecordsWhenReady = 256;
+constexpr Nanos kPatienceOfAGraft = 100ms;
 constexpr std::uint64_t kLongestRunBytes = 24 * kMiB;
 constexpr Nanos kRush = 1s;
 constexpr Nanos kPastCacheTime = 10s;  // After the disk was last behind.
@@ -37,8 +44,8 @@ constexpr Nanos kRetryPause = 100ms;
 NodeShare::Pool batches_in_node{kBatchBytesInNode};
 
 // Older layers forget first, so that a reader never meets their content.
-Status apply_under(const Stagings& layers, Volumes& volumes, std::span<const Change> exact,
-                   Route route) {
+Result<Stops> apply_under(const Stagings& layers, Volumes& volumes, std::span<const Change> exact,
+                          Route route) {
   if (layers.empty()) return volumes.apply(exact, route);
   CutCells cut;
   const std::shared_ptr<Image> staged = staged_over(nullptr, layers);
@@ -46,11 +53,13 @@ Status apply_under(const Stagings& layers, Volumes& volumes, std::span<const Cha
     return staged->read_marking(cell.volume, cell.offset, out);
   }));
   const std::vector<Change> changes = cut.lay_over(exact);
-  TRY(volumes.apply(changes, route));
+  auto stops = volumes.apply(changes, route);
+  TRY(stops);
+  const std::vector<Change> written = part_at(*stops, changes).written;
   for (const auto& layer : layers) {
-    for (const Change& change : changes) TRY(layer->forget(change.extent));
+    for (const Change& change : written) TRY(layer->forget(change.extent));
   }
-  return {};
+  return stops;
 }
 
 }  // namespace
@@ -67,6 +76,7 @@ Applier::Applier(env::Env env, Host& host, Journal& journal, std::string folder,
       memory_(batches_in_node),
       applied_(superblock.checkpoint()),
       scheduled_(applied()),
+      batch_records_(kBatchRecords),
       retry_(env.loop.timer([this] { host_.wake(); })),
       rush_(env.loop.timer([this] { host_.wake(); })),
       worker_(env.loop, "applier") {
@@ -106,7 +116,7 @@ void Applier::stack_images() {
   Stagings layers = stagings();
   newest_ = staged_over(volumes_, layers);
   if (is_filling()) layers.pop_back();
-  image_ = staged_over(volumes_, layers);
+  image_ = watched(staged_over(volumes_, layers), volumes_);
 }
 
 std::uint64_t Applier::staged_bytes() const {
@@ -127,6 +137,16 @@ bool Applier::has_drained() const { return std::ranges::any_of(layers_, &Layer::
 bool Applier::is_pressed() const {
   const Lsn may_leave = std::max({scheduled_, apply_limit_, spill_limit_});
   return may_leave - journal_.tail() > journal_.ring().capacity() / 4;
+}
+
+std::uint64_t Applier::work_done() const {
+  return step_ && step_->work_at_failure ? *step_->work_at_failure
+                                         : volumes_->tally().work_done.load();
+}
+
+void Applier::hurry_to_graft() {
+  hurries_to_graft_ = rule_holds("an-heir-stages-its-journal");
+  before_graft_->set(kPatienceOfAGraft);
 }
 
 void Applier::add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from) {
@@ -181,7 +201,8 @@ void Applier::pump() {
   const bool may_apply = !is_filling() && applied() < limit;
   memory_.claim(may_apply && limit - applied() > step_bytes_);
   if (is_disk_behind()) past_cache_until_ = env_.clock.steady() + kPastCacheTime;
-  const bool may_write = volumes_->fullness() < 1 && !(may_divert_ && is_disk_behind());
+  const bool may_write =
+      volumes_->fullness() < 1 && !((may_divert_ || keeps_ready_) && is_disk_behind());
   const bool diverts = may_apply && should_divert(limit);
   if (may_write && is_drain_due(limit)) {
     start_drain();
@@ -201,9 +222,10 @@ bool Applier::is_drain_due(Lsn limit) const {
          limit - applied() <= journal_.ring().capacity() / 8;
 }
 
-// Only a store whose records have somewhere else to go waits for that. Writeback brings a turn when
-// it has caught up.
+// Only a store whose records have somewhere else to go waits for that, or one that keeps ready.
+// Writeback brings a turn when it has caught up.
 bool Applier::is_disk_behind() const {
+  if (keeps_ready_) return volumes_->tally().dirty_bytes >= kMostDirtyBytesWhenReady;
   const std::uint64_t most = std::clamp(journal_.ring().capacity() / 8, kMiB, kMostDirtyBytes);
   return (may_divert_ || is_pressed()) && volumes_->tally().dirty_bytes >= most;
 }
@@ -224,8 +246,12 @@ bool Applier::zeroes_too_much(Lsn from, Lsn to) const {
 }
 
 bool Applier::should_divert(Lsn limit) {
-  if (!may_divert_ || env_.clock.steady() < diverts_from_) return false;
-  if (!has_layer_to_divert_to()) return false;
+  if (env_.clock.steady() < diverts_from_ || !has_layer_to_divert_to()) return false;
+  if (hurries_to_graft_ && !before_graft_->is_set()) {
+    rush_->set(kRush);
+    return true;
+  }
+  if (!may_divert_) return false;
   const bool would_help =
       is_disk_behind() || !pipeline_.saves_slower_than(write_seconds_ / kLeastGainOfStaging);
   if (limit - applied() > journal_.ring().capacity() / 4 && would_help &&
@@ -256,14 +282,15 @@ void Applier::start_jobs() {
   }
 }
 
-std::shared_ptr<Batch> Applier::schedule_batch(Lsn limit, std::uint64_t bytes) {
+std::shared_ptr<Batch> Applier::schedule_batch(Lsn limit, std::uint64_t bytes,
+                                               std::ptrdiff_t records) {
   if (!jobs_.empty()) limit = std::min(limit, jobs_.begin()->first);
   for (const Watch& watch : watches_) {
     if (watch.from > scheduled_) limit = std::min(limit, watch.from);
   }
   if (const auto first = journal_.record_after(scheduled_);
-      journal_.records().end() - first > kBatchRecords) {
-    limit = std::min(limit, first[kBatchRecords].begin);
+      journal_.records().end() - first > records) {
+    limit = std::min(limit, first[records].begin);
   }
   const auto from = journal_.boundary_at(scheduled_);
   const auto to = journal_.boundary_at(journal_.boundary_within(scheduled_, limit, bytes));
@@ -324,7 +351,7 @@ bool Applier::is_image_awaited() const {
           rule_holds("look-ahead-only-past-what-was-seen"));
 }
 
-void Applier::fill_pipeline(Lsn limit) {
+void Applier::fill_pipeline(Lsn limit, std::ptrdiff_t records) {
   const bool was_behind = env_.clock.steady() < past_cache_until_;
   // It must not wait until the journal is pressed: by then the records have left memory.
   const std::uint64_t least_run = was_behind || is_pressed() ? step_bytes_ : 2 * step_bytes_;
@@ -336,7 +363,7 @@ void Applier::fill_pipeline(Lsn limit) {
     const Lsn from = scheduled_;
     const std::uint64_t run = long_run_bytes(limit, is_copying() ? kMaxRecordPayload : least_run);
     if (run >= step_bytes_ / 2) copying_->set(kRush);
-    std::shared_ptr<Batch> batch = schedule_batch(limit, std::max(run, bytes));
+    std::shared_ptr<Batch> batch = schedule_batch(limit, std::max(run, bytes), records);
     pipeline_.push({std::move(batch), run != 0, zeroes_too_much(from, scheduled_)},
                    observers_before(scheduled_),
                    {journal_.record_after(from), journal_.record_after(scheduled_)});
@@ -345,46 +372,68 @@ void Applier::fill_pipeline(Lsn limit) {
 
 Route Applier::choose_route(const Pipeline::Entry& entry) const {
   const bool was_behind = env_.clock.steady() < past_cache_until_;
-  return was_behind || entry.has_long_runs ? Route::kPastCache : Route::kByCache;
+  const bool is_too_many = keeps_ready_ && entry.record_count > kMostCachedRecordsWhenReady;
+  return was_behind || entry.has_long_runs || is_too_many ? Route::kPastCache : Route::kByCache;
 }
 
 void Applier::start_apply(Lsn limit, bool diverts) {
-  fill_pipeline(limit);
+  fill_pipeline(limit, diverts ? kBatchRecords : batch_records_);
   const Pipeline::Entry& entry = pipeline_.front();
   diverts = diverts || (entry.zeroes_much && has_layer_to_divert_to());
   if (diverts && (!has_staging() || layers_.back().has_drained())) add_layer(true);
   is_drains_turn_ = true;
   // Staging that is not needed takes at most half of what the disk can spare.
-  const std::uint64_t least_free = 2 * journal_.ring().capacity() + staged_bytes() + step_bytes_;
+  const std::uint64_t capacity = journal_.ring().capacity();
+  const std::uint64_t least_free =
+      (hurries_to_graft_ ? capacity / 4 : 2 * capacity + staged_bytes()) + step_bytes_;
   const auto took = std::make_shared<std::optional<Nanos>>();  // None if it was staged.
   auto work = [=, this, route = choose_route(entry),
                displaced = DisplacedByBatch(env_.disk, folder_)](const Stagings& layers,
                                                                  Image& image) mutable {
     // A layer that stayed empty may be gone by the time of another try.
     const bool tries = std::exchange(diverts, false);
-    return pipeline_.step(image, [&](const Batch& batch) -> Status {
-      TRY(displaced.keep(batch, *volumes_, layers));
+    return pipeline_.step(image, [&](const Pipeline::Entry& first) -> Result<std::vector<Change>> {
+      if (first.steps == 0) TRY(displaced.keep(*first.batch, *volumes_, layers));
       if (tries && env_.disk.free_bytes(folder_).value_or(0) >= least_free &&
-          layers.back()->stage(batch.changes())) {
-        return {};
+          layers.back()->stage(first.unwritten())) {
+        return std::vector<Change>();
       }
       const Nanos began = env_.clock.steady();
-      TRY(apply_under(layers, *volumes_, batch.changes(), route));
+      const auto stops = apply_under(layers, *volumes_, first.unwritten(), route);
+      TRY(stops);
       *took = env_.clock.steady() - began;
-      return {};
+      return stops->empty() ? std::vector<Change>() : part_at(*stops, first.unwritten()).left;
     });
   };
   auto finish = [=, this, batch = entry.batch] {
+    if (*took && diverts) {
+      rush_->cancel();
+      diverts_from_ = env_.clock.steady() + kRush;
+    }
+    const Pipeline::Entry& first = pipeline_.front();
+    if (!first.left.empty()) {
+      past_cache_until_ = env_.clock.steady() + kPastCacheTime;
+      return;
+    }
+    if (*took) size_batches_after(first);
+    if (*took && (batch->bytes() >= step_bytes_ / 2 || first.steps > 1)) {
+      note_write_time(**took + (first.steps - 1) * Volumes::kStepTime, batch->bytes());
+    }
     batch->advance(applied_);
     pipeline_.pop();
     if (Pipeline::keeps_room_of(*batch)) keeps_rooms_->set(kRush);
-    if (!*took) return;
-    if (batch->bytes() >= step_bytes_ / 2) note_write_time(**took, batch->bytes());
-    if (!diverts) return;
-    rush_->cancel();
-    diverts_from_ = env_.clock.steady() + kRush;
   };
   start({.work = std::move(work), .on_success = finish, .space_needed = entry.batch->bytes()});
+}
+
+// The journal gets its room back by whole batches, and the pipeline holds several.
+void Applier::size_batches_after(const Pipeline::Entry& written) {
+  if (written.steps > kStepsInBatch) {
+    batch_records_ = written.record_count * kStepsInBatch / written.steps;
+  } else if (written.steps == 1 && written.record_count >= batch_records_) {
+    batch_records_ *= 2;
+  }
+  batch_records_ = std::clamp(batch_records_, kLeastBatchRecords, kBatchRecords);
 }
 
 void Applier::note_write_time(Nanos took, std::uint64_t bytes) {
@@ -394,7 +443,7 @@ void Applier::note_write_time(Nanos took, std::uint64_t bytes) {
 void Applier::start_spill() {
   if (!is_filling()) add_layer(false);
   if (layers_.size() > 1) rush_->set(kRush);
-  const std::shared_ptr<Batch> batch = schedule_batch(spill_limit_, step_bytes_);
+  const std::shared_ptr<Batch> batch = schedule_batch(spill_limit_, step_bytes_, kBatchRecords);
   const std::uint64_t bytes = scheduled_ - applied();
   start({.work = [this, batch, bytes, displaced = DisplacedByBatch(env_.disk, folder_)](
                      const Stagings& layers, Image&) mutable -> Status {
@@ -535,9 +584,11 @@ void Applier::finish_step(const Status& status) {
   const int code = status ? 0 : status.error().code;
   space_wanted_ = code == ENOSPC ? step_->space_needed : 0;
   if (status) {
+    volumes_->note_work();
     std::exchange(step_, nullptr)->on_success();
   } else if (env::is_shortage(status.error()) || code == EAGAIN) {
     host_.note_delay(status.error());
+    step_->work_at_failure = work_done();
     retry_->set(kRetryPause);
   } else {
     host_.halt(status.error());

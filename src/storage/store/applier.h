@@ -7,7 +7,7 @@
 // and drain oldest first, in turns with later records. A store that may spill also stages what it
 // may apply, while that comes faster than its volumes take it: staging is written in sequence.
 // Even then, draining has a share of the time.
-// Any store stages a large trim.
+// Any store stages a large trim, and what keeps it from being grafted.
 #pragma once
 
 #include <map>
@@ -67,12 +67,17 @@ class Applier {
   // It has lately applied long runs, as a copy of whole volumes writes them.
   bool is_copying() const { return copying_->is_set(); }
   Lsn wanted_in_memory_from() const;
+  // As in Store. It stands still while a step keeps failing.
+  std::uint64_t work_done() const;
 
   void set_apply_limit(Lsn limit) { apply_limit_ = std::max(apply_limit_, limit); }
   void set_spill_limit(Lsn limit) {
     offered_spill_ = std::max(offered_spill_, limit);
     may_divert_ = true;
   }
+  void keep_ready_for_graft() { keeps_ready_ = true; }
+  // Stages all that the volumes do not take within moments.
+  void hurry_to_graft();
   void add_observer(std::shared_ptr<ApplyObserver> observer, Lsn from);
   void remove_observer(const std::shared_ptr<ApplyObserver>& observer);
   void run_at(Lsn lsn, Callback<Image&> work, Callback<> done);
@@ -124,6 +129,7 @@ class Applier {
     std::uint64_t space_needed = 0;  // `work` may change it.
     Observers observers;             // Those that have yet to see it.
     std::map<const Staging*, Content> contents;
+    std::optional<std::uint64_t> work_at_failure;
   };
 
   bool is_filling() const { return has_staging() && !layers_.back().manifest.is_draining(); }
@@ -142,16 +148,17 @@ class Applier {
   bool is_disk_behind() const;
   // Of the journal: the next records, if most of them and at least `least` write runs. Else zero.
   std::uint64_t long_run_bytes(Lsn limit, std::uint64_t least) const;
-  std::shared_ptr<Batch> schedule_batch(Lsn limit, std::uint64_t bytes);
+  std::shared_ptr<Batch> schedule_batch(Lsn limit, std::uint64_t bytes, std::ptrdiff_t records);
   std::uint64_t batch_bytes(std::uint64_t backlog) const;
   bool is_image_awaited() const;
-  void fill_pipeline(Lsn limit);
+  void fill_pipeline(Lsn limit, std::ptrdiff_t records);
   Route choose_route(const Pipeline::Entry& entry) const;
 
   void start_jobs();
   void start_load(bool is_needed);
   void start_commit();
   void start_apply(Lsn limit, bool diverts);
+  void size_batches_after(const Pipeline::Entry& written);
   void note_write_time(Nanos took, std::uint64_t bytes);
   void start_spill();
   void start_drain();
@@ -175,6 +182,9 @@ class Applier {
   Lsn awaited_spill_{};
   Lsn spill_limit_{};
   bool may_divert_ = false;  // Records that may be applied, to staging.
+  bool keeps_ready_ = false;
+  bool hurries_to_graft_ = false;
+  std::ptrdiff_t batch_records_;  // At most, for the volumes.
 
   std::vector<Layer> layers_;  // Oldest first.
   std::shared_ptr<Image> image_;
@@ -201,6 +211,7 @@ class Applier {
   Nanos past_cache_until_ = Nanos::min();
   std::unique_ptr<env::Timer> copying_ = env_.loop.timer([this] { host_.wake(); });
   std::unique_ptr<env::Timer> keeps_rooms_ = env_.loop.timer([this] { host_.wake(); });
+  std::unique_ptr<env::Timer> before_graft_ = env_.loop.timer([this] { host_.wake(); });
   env::HurriedWorker worker_;
 };
 

@@ -49,6 +49,7 @@ void Pipeline::push(Entry entry, const Observers& observers, const Records& reco
   for (const auto& observer : observers) {
     (is_early(*observer) ? entry.early : entry.late).push_back(observer);
   }
+  entry.record_count = std::ssize(records);
   if (!entry.early.empty()) entry.records.assign(records.begin(), records.end());
   entries_.push_back(std::move(entry));
 }
@@ -62,7 +63,7 @@ void Pipeline::keep_only(
   }
 }
 
-Status Pipeline::step(Image& image, absl::FunctionRef<Status(const Batch&)> write) {
+Status Pipeline::step(Image& image, Write write) {
   Entry& first = entries_.front();
   const std::vector<Extent> reads = take_reads();
   const std::size_t read_tasks = (reads.size() + kReadsInTask - 1) / kReadsInTask;
@@ -74,6 +75,13 @@ Status Pipeline::step(Image& image, absl::FunctionRef<Status(const Batch&)> writ
     TRY(load(*first.batch));
     TRY(show(first.early, image, volumes_, first.records));
     return show(first.late, image, volumes_, first.batch->records());
+  };
+  const auto write_first = [&]() -> Status {
+    auto left = write(first);
+    TRY(left);
+    first.left = std::move(*left);
+    ++first.steps;
+    return {};
   };
   const auto beside_reads = [&](std::initializer_list<std::function<Status()>> works, bool reads) {
     return env::try_side_by_side(works.size() + (reads ? read_tasks : 0), kMostTasksAtOnce,
@@ -88,16 +96,21 @@ Status Pipeline::step(Image& image, absl::FunctionRef<Status(const Batch&)> writ
   const bool is_filling = !first.early.empty();
   TRY(beside_reads({get_ready}, is_filling));
   if (entries_.size() == 1) {
-    TRY(write(*first.batch));
+    TRY(write_first());
   } else {
     Entry& second = entries_[1];
-    const auto save_second = [&] { return save_ahead(second, image), Status{}; };
-    const auto load_second = [&] {
-      if (load(*second.batch)) volumes_.expect(second.batch->changes());
+    const bool is_again = first.steps != 0;
+    const auto save_second = [&] {
+      if (!is_again) save_ahead(second, image);
       return Status{};
     };
-    TRY(beside_reads({[&] { return write(*first.batch); }, load_second, save_second}, !is_filling));
+    const auto load_second = [&] {
+      if (!is_again && load(*second.batch)) volumes_.expect(second.batch->changes());
+      return Status{};
+    };
+    TRY(beside_reads({write_first, load_second, save_second}, !is_filling));
   }
+  if (!first.left.empty()) return {};
   if (Bytes room = first.batch->shrink(); keeps_room_of(*first.batch)) {
     rooms_.push_back(std::move(room));
   }

@@ -5,8 +5,8 @@
 //   the second  is read back and checked; early observers save its old content
 //   the first   is written
 //
-// So between two steps nothing runs, and a batch is in no state that a step which waits for space
-// could not leave. See journal/decisions/pipeline.md.
+// Slow volumes take several steps over the first. Between two steps nothing runs, and a batch is in
+// no state that a step which waits for space could not leave. See journal/decisions/pipeline.md.
 //
 // Invariant: every observer has seen a batch, and all before it, before any of it is written.
 #pragma once
@@ -37,12 +37,19 @@ class Pipeline {
     std::shared_ptr<Batch> batch;
     bool has_long_runs = false;
     bool zeroes_much = false;
+    std::ptrdiff_t record_count = 0;
+    std::ptrdiff_t steps = 0;  // That have written some of it.
+    std::vector<Change> left;  // By the last of those.
 
     Observers early;  // These two have yet to see it.
     Observers late;
     std::vector<Record> records;  // Only for the early ones.
     bool is_being_read = false;   // Its old content.
+
+    std::span<const Change> unwritten() const { return steps == 0 ? batch->changes() : left; }
   };
+  // Gives what it has left of the entry's unwritten changes.
+  using Write = absl::FunctionRef<Result<std::vector<Change>>(const Entry&)>;
 
   Pipeline(const env::Clock& clock, const Ring& ring, Volumes& volumes)
       : clock_(clock), ring_(ring), volumes_(volumes) {}
@@ -53,11 +60,11 @@ class Pipeline {
   const Entry& front() const { return entries_.front(); }
   using Records = std::ranges::subrange<std::deque<Record>::const_iterator>;
   void push(Entry entry, const Observers& observers, const Records& records);
-  void pop() { entries_.pop_front(); }  // After a step has succeeded.
+  void pop() { entries_.pop_front(); }  // After a step has left nothing of it.
   void keep_only(absl::FunctionRef<bool(const std::shared_ptr<ApplyObserver>&)> is_observer);
 
   // Blocks. It fails only for the first batch's sake, and may then be called again.
-  Status step(Image& image, absl::FunctionRef<Status(const Batch&)> write);
+  Status step(Image& image, Write write);
   // Lately, for each byte. Staging would then relieve nothing.
   bool saves_slower_than(double write_seconds) const { return save_seconds_ > write_seconds; }
   bool has_rooms() const { return !rooms_.empty(); }

@@ -255,8 +255,9 @@ Status Staging::drain_some(Volumes& volumes, std::uint64_t max_bytes) {
     TRY(data);
     changes.push_back({entry.extent(), contents.emplace_back(std::move(*data))});
   }
-  TRY(volumes.apply(changes, Route::kPastCache));
-  for (const Change& change : changes) TRY(forget(change.extent));
+  const auto stops = volumes.apply(changes, Route::kPastCache);
+  TRY(stops);
+  for (const Change& change : part_at(*stops, changes).written) TRY(forget(change.extent));
   return {};
 }
 

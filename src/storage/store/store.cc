@@ -316,6 +316,13 @@ class JournaledStore final : public Store, private Host {
     wake();
   }
 
+  void hurry_to_graft() override {
+    if (!wary_until_) applier_.hurry_to_graft();  // Else staging would have to drain first.
+    come_to_rest();
+  }
+  void keep_ready_for_graft() override { applier_.keep_ready_for_graft(); }
+  std::uint64_t work_done() const override { return applier_.work_done(); }
+
   void set_apply_limit(Lsn limit) override {
     applier_.set_apply_limit(limit);
     if (limit > scheduled() || applier_.has_staging()) wake();

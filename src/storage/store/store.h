@@ -202,6 +202,12 @@ class Store {
   virtual void set_apply_limit(Lsn limit) = 0;
   // Applies all that is durable, and checkpoints that with no delay, so as to be at rest.
   virtual void come_to_rest() = 0;
+  // The same until it may be grafted: what the volumes do not take within moments is staged.
+  virtual void hurry_to_graft() = 0;
+  // From now on it leaves little for a checkpoint to write back, since a graft waits for one.
+  virtual void keep_ready_for_graft() = 0;
+  // Rises for as long as the applier's worker gets anything done, also within a step or a job.
+  virtual std::uint64_t work_done() const = 0;
   // When the journal is over half full, records between the apply limit and this one may move to
   // staging, where they fold by extent. The caller promises that no later apply limit or
   // truncation falls strictly between the apply limit and this one, also after a restart. Once
@@ -232,7 +238,7 @@ class Store {
   // Runs `work` when the applier has taken all up to `lsn` and nothing after, then `done` on the
   // loop. `lsn` is a boundary, at least scheduled(). Jobs for one lsn run in the order given.
   virtual void run_at(Lsn lsn, Callback<Image&> work, Callback<> done) = 0;
-  // Runs `work` next, even while a step waits for space. The image may hold any part of that step.
+  // Runs `work` next, however far the applier is behind. The image may hold any part of a batch.
   virtual void run_between_steps(Callback<Image&> work, Callback<> done) = 0;
 };
 

@@ -25,8 +25,9 @@ struct BlockTally {
   std::atomic<std::uint64_t> found = 0;
   std::atomic<std::uint64_t> mended = 0;
   std::atomic<std::uint64_t> dirty_bytes = 0;
-  std::atomic<bool> has_news = false;   // For a checkpoint to store.
-  std::atomic<bool> is_in_use = false;  // The store has taken a change since it was opened.
+  std::atomic<std::uint64_t> work_done = 0;  // As in Store.
+  std::atomic<bool> has_news = false;        // For a checkpoint to store.
+  std::atomic<bool> is_in_use = false;       // The store has taken a change since it was opened.
 };
 
 // Whole blocks, or a part of one. Empty `data` stands for zeroes.
@@ -101,6 +102,7 @@ class Volume {
   // The next checkpoint stores the change. With `is_news`, that makes one due.
   void edit_record(absl::FunctionRef<void(pb::Checksums&)> edit, bool is_news = true);
   std::uint64_t dirty_bytes() const { return dirty_bytes_; }
+  void note_work() { ++tally_->work_done; }
   // False if it would have to wait, or if anything is amiss.
   bool read_cached(std::uint64_t offset, std::span<char> out);
 

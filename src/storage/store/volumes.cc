@@ -191,7 +191,8 @@ Status Volumes::apply_mends() {
   std::vector<Change> changes;
   changes.reserve(mends.size());
   for (const auto& [extent, data] : mends) changes.push_back({extent, data});
-  return write(changes, false, Route::kPastCache);
+  TRY(write(changes, false, Route::kPastCache));
+  return {};
 }
 
 Status Volumes::sync() {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "store/image.h"
+#include "store/rounds.h"
 #include "store/store.h"
 #include "store/sum_keeper.h"
 #include "store/write_plan.h"
@@ -25,7 +26,11 @@ Result<Volume::Unreadable> unreadable_after(int failed_tries, Volume& volume);
 
 class Volumes final : public Image {
  public:
-  Volumes(env::Disk& disk, std::string folder) : disk_(disk), folder_(std::move(folder)) {}
+  Volumes(env::Env env, std::string folder)
+      : clock_(env.clock), disk_(env.disk), folder_(std::move(folder)) {}
+
+  // Jobs, checkpoints and a handover wait for a step, and the journal's room waits for those.
+  static constexpr Nanos kStepTime = 300ms;
 
   using Table = std::map<VolumeId, std::shared_ptr<Volume>>;
   // Files that are open and durable, but not yet in use.
@@ -65,6 +70,7 @@ class Volumes final : public Image {
   Table present() const;
   const BlockTally& tally() const { return *tally_; }
   void note_use() { tally_->is_in_use.store(true, std::memory_order_relaxed); }
+  void note_work() { ++tally_->work_done; }
   std::optional<std::uint64_t> size(VolumeId volume) const;
   // What a volume has of it. The rest is of one that has left, whose last records come to nothing.
   Extent held_part(const Extent& extent) const;
@@ -83,7 +89,8 @@ class Volumes final : public Image {
 
   // `changes` are sorted and disjoint. Each call costs a sync. After ENOSPC or EAGAIN, call again.
   // A crash may leave any of their bytes old, so they must be applied again after it.
-  Status apply(std::span<const Change> changes, Route route);
+  // It stops early if the volumes are slow, or the disk has room for only some of the intents.
+  Result<Stops> apply(std::span<const Change> changes, Route route);
   void expect(std::span<const Change> changes) const;  // Starts the reads that it will need.
 
   // --- Checkpoints
@@ -103,10 +110,12 @@ class Volumes final : public Image {
   Result<Opened::Entry> open_one(env::Env env, const Options& options, const VolumeSpec& spec,
                                  const class RollCall& roll_call);
   Status recover(std::span<const Intent> intents);
-  Status write(std::span<const Change> changes, bool are_replayed, Route route);
+  // What is not replayed after a crash is written whole.
+  Result<Stops> write(std::span<const Change> changes, bool are_replayed, Route route);
   Status apply_mends();
   void measure_fullness();
 
+  const env::Clock& clock_;
   env::Disk& disk_;
   const std::string folder_;
   std::shared_ptr<SumPageCache> cache_ = std::make_shared<SumPageCache>();

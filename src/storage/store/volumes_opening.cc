@@ -312,7 +312,7 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
     if (!listed.contains(name)) TRY(env.disk.remove(fmt::format("{}/{}", folder, name)));
   }
 
-  auto volumes = std::make_shared<Volumes>(env.disk, options.folder);
+  auto volumes = std::make_shared<Volumes>(env, options.folder);
   volumes->store_id_ = superblock.id();
   volumes->last_serial_ = superblock.last_serial();
   TRY(env.disk.make_folders(folder));

@@ -1,6 +1,7 @@
 // The part of Volumes that writes changes: plans for each volume, then one frame of intents for
 // all, then the writes.
 #include <algorithm>
+#include <cerrno>
 
 #include "base/rules.h"
 #include "env/side_by_side.h"
@@ -16,6 +17,8 @@ constexpr std::size_t kLeastChangesForAThread = 16;
 // writing them back from it takes a call and a wait for each.
 constexpr std::size_t kLeastLoneChanges = 512;
 constexpr std::uint64_t kLoneDistance = 2 * kMiB;
+constexpr int kWritingToLogging = 2;  // At least, in time: each step syncs its intents.
+constexpr std::size_t kIntentBytesOnAFullDisk = kMiB;  // Their log keeps room for a few times that.
 
 // What a step does to one volume.
 struct Share {
@@ -23,7 +26,31 @@ struct Share {
   std::span<const Change> changes;
   std::optional<WritePlan> plan;
   Bytes intents;
+  std::size_t writes = 0;  // So many of the plan's are to be carried out, and then have been.
 };
+
+// Leaves the shares only their first writes, and gives the intents of those.
+Bytes shorten(std::deque<Share>& shares) {
+  Bytes intents;
+  for (Share& share : shares) {
+    const std::vector<BlockWrite>& writes = share.plan->writes();
+    for (share.writes = 0; share.writes < writes.size() && intents.size() < kIntentBytesOnAFullDisk;
+         ++share.writes) {
+      share.volume->encode_intents(writes[share.writes], true, intents);
+    }
+  }
+  return intents;
+}
+
+Stops stops_of(const std::deque<Share>& shares) {
+  Stops stops;
+  for (const Share& share : shares) {
+    if (share.writes == share.plan->writes().size()) continue;
+    const std::uint64_t next = share.plan->writes()[share.writes].range.offset;
+    stops[share.volume->id()] = next - next % kBlockBytes;
+  }
+  return stops;
+}
 
 std::span<const Change> take_one_volumes(std::span<const Change>& changes) {
   const auto others = std::ranges::upper_bound(changes, changes.front().extent.volume, {},
@@ -70,11 +97,11 @@ void Volumes::expect(std::span<const Change> changes) const {
   }
 }
 
-Status Volumes::apply(std::span<const Change> changes, Route route) {
+Result<Stops> Volumes::apply(std::span<const Change> changes, Route route) {
   return write(held_by(*this, changes), true, route);
 }
 
-Status Volumes::write(std::span<const Change> changes, bool are_replayed, Route route) {
+Result<Stops> Volumes::write(std::span<const Change> changes, bool are_replayed, Route route) {
   TRY(write_pieces());
   const std::size_t count = changes.size();
   std::deque<Share> shares;
@@ -95,7 +122,7 @@ Status Volumes::write(std::span<const Change> changes, bool are_replayed, Route 
 
   const int failed_tries = failed_plans_++;
   TRY(env::try_side_by_side(shares.size(), width, [&](std::size_t index) -> Status {
-    auto& [volume, own, plan, intents] = shares[index];
+    auto& [volume, own, plan, intents, writes] = shares[index];
     if (!plan) plan.emplace(volume, own);
     const auto unreadable = unreadable_after(failed_tries, *volume);
     TRY(unreadable);
@@ -104,20 +131,37 @@ Status Volumes::write(std::span<const Change> changes, bool are_replayed, Route 
     for (const BlockWrite& write : plan->writes()) {
       volume->encode_intents(write, are_replayed, intents);
     }
+    writes = plan->writes().size();
     return {};
   }));
   failed_plans_ = 0;
   Bytes intents;
   for (const Share& share : shares) intents += share.intents;
-  if (intents.empty()) return {};
-  if (rule_holds("log-intents-before-writing")) TRY(intents_.append(intents));
+  if (intents.empty()) return Stops{};
+  const Nanos began = clock_.steady();
+  Status logged = rule_holds("log-intents-before-writing") ? intents_.append(intents) : Status{};
+  if (!logged && logged.error().code == ENOSPC && are_replayed &&
+      intents.size() > kIntentBytesOnAFullDisk) {
+    intents = shorten(shares);
+    logged = intents_.append(intents);
+  }
+  TRY(logged);
   intent_bytes_ += std::max<std::uint64_t>(intents.size(), kBlockBytes);
 
-  TRY(env::try_side_by_side(shares.size(), width, [&](std::size_t index) {
-    return shares[index].volume->carry_out(shares[index].plan->writes(), route);
+  const Nanos now = clock_.steady();
+  const Nanos deadline =
+      are_replayed ? now + std::max(kStepTime, kWritingToLogging * (now - began)) : Nanos::max();
+  TRY(env::try_side_by_side(shares.size(), width, [&](std::size_t index) -> Status {
+    Share& share = shares[index];
+    const auto done =
+        carry_out_in_rounds(*share.volume, std::span(share.plan->writes()).first(share.writes),
+                            route, clock_, deadline);
+    TRY(done);
+    share.writes = *done;
+    return {};
   }));
   measure_fullness();
-  return {};
+  return stops_of(shares);
 }
 
 }  // namespace tidemark::store

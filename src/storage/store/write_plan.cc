@@ -1,5 +1,7 @@
 #include "store/write_plan.h"
 
+#include <algorithm>
+
 #include "base/rules.h"
 #include "store/cut_cells.h"
 
@@ -8,6 +10,7 @@ namespace {
 
 // Joining copies the data, which is not worth while for longer runs than this.
 constexpr std::uint64_t kEnoughJoinedBytes = 128 * kKiB;
+constexpr std::size_t kReadsAtOnce = 128;  // Starting one waits while the queue is full.
 
 // `earlier` ends a run that begins at `begin`.
 bool continues(std::uint64_t begin, const Change& earlier, const Change& later) {
@@ -74,7 +77,12 @@ void WritePlan::start_reads(Volume& volume, std::span<const Change> changes) {
     if (extent.end() % kBlockBytes != 0 && !goes_on) add(parts, end - 1, end);
     add(sums, first, std::min(end, (first / kSumsInPage + 1) * kSumsInPage));
   }
-  volume.prefetch(parts);
+  for (std::span<const SumRun> rest = parts; !rest.empty();) {
+    const std::size_t count = std::min(rest.size(), kReadsAtOnce);
+    volume.prefetch(rest.first(count));
+    volume.note_work();
+    rest = rest.subspan(count);
+  }
   if (!volume.has_whole_spare()) volume.sums().prefetch(sums);
 }
 
@@ -96,11 +104,17 @@ Status WritePlan::complete(Volume::Unreadable unreadable) {
   for (const BlockWrite& write : std::exchange(writes_, {})) {
     TRY(spare_named_blocks(write, unreadable));
   }
-  for (const auto& [block, parts] : parts_) TRY(complete_block(block, parts, unreadable));
+  for (const auto& [block, parts] : parts_) {
+    TRY(complete_block(block, parts, unreadable));
+    volume_->note_work();
+  }
   if (!volume_->has_whole_spare()) {
     for (const BlockWrite& write : writes_) TRY(volume_->heal_leaves_under(write.range));
   }
   for (const BlockWrite& write : std::exchange(writes_, {})) TRY(add_sparing_unreadable(write));
+  if (!parts_.empty()) {
+    std::ranges::sort(writes_, {}, [](const BlockWrite& write) { return write.range.offset; });
+  }
   return {};
 }
 

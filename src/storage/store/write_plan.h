@@ -23,7 +23,7 @@ class WritePlan {
 
   Status complete(Volume::Unreadable unreadable);
   Volume& volume() const { return *volume_; }
-  const std::vector<BlockWrite>& writes() const { return writes_; }
+  const std::vector<BlockWrite>& writes() const { return writes_; }  // In order, once complete.
 
  private:
   void add(const Change& change);
