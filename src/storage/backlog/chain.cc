@@ -23,8 +23,16 @@ using enum ChangeKind;
 
 constexpr std::size_t kExtentsPerStep = 1024;           // Memory is checked between steps.
 constexpr std::uint64_t kMemoryPerExtentAtOnce = 1024;  // By default, merges of some 50 ms.
-// More than one step of the applier can write. Only zeroes cover more, and they come at any rate.
-constexpr std::uint64_t kMostSavedInStep = 8 * kMiB;
+// Besides what it writes. Zeroes take no journal, so they come at any rate.
+constexpr std::uint64_t kMostSavedForZeroesInBatch = 8 * kMiB;
+
+std::uint64_t most_saved_for(std::span<const store::Record> batch) {
+  std::uint64_t bytes = kMostSavedForZeroesInBatch;
+  for (const store::Record& record : batch) {
+    if (record.kind == store::RecordKind::kWrite) bytes += record.extent.length;
+  }
+  return bytes;
+}
 
 // Removes what `set` covers from `extents`, which are in one volume, and returns it.
 std::vector<Extent> take_covered(std::vector<Extent>& extents, const ExtentSet& set) {
@@ -98,7 +106,8 @@ class LoggedChain final : public Chain {
   }
 
   Status before_apply(store::Image& image, std::span<const store::Record> records) override {
-    save_budget_bytes_ = rule_holds("no-write-waits-for-a-trim") ? kMostSavedInStep : UINT64_MAX;
+    save_budget_bytes_ =
+        rule_holds("no-write-waits-for-a-trim") ? most_saved_for(records) : UINT64_MAX;
     track_all(&image, records);
     return {};
   }
@@ -196,6 +205,7 @@ class LoggedChain final : public Chain {
     if (lsn < ledger_.base() || (lsn == ledger_.base() && ledger_.is_base_committed())) return;
     record_unless_idle({.kind = kCommit, .lsn = lsn});
     tidy();
+    log_.flush();  // Or a shard that is deposed before its next checkpoint would list those sets.
   }
 
   Status rewind(const Delivery& delivery) override {
@@ -455,7 +465,7 @@ class LoggedChain final : public Chain {
   bool positions_unlogged_ = false;
   bool is_log_given_up_ = false;
   bool merges_for_room_ = false;
-  std::uint64_t save_budget_bytes_ = 0;  // In this step of the applier.
+  std::uint64_t save_budget_bytes_ = 0;  // For this batch of the applier.
   std::uint64_t ids_made_ = 0;
   mutable std::mutex failure_mutex_;
   std::optional<Error> failure_;
