@@ -93,6 +93,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Each page of checksums exists twice](decisions/spare-checksums.md)
 - [The spool: a sequential log in front of cycles by reference](decisions/spool.md)
 - [Staging in layers: taking a backlog faster than the volumes can](decisions/staging.md)
+- [Steps of the applier end in time](decisions/steps-end-in-time.md)
 - [The store: journal, superblock and staging](decisions/store.md)
 - [Keeping cuts going without a source node](decisions/takeover.md)
 - [Transport: filling a long link from the loop that also serves NBD](decisions/transport.md)
@@ -176,8 +177,10 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A backup exited 0 after its disk had failed a write (N2)](bugs/backup-hides-a-failed-write.md)
 - [N147: the manual's restore of a backup exited 0 with a mix](bugs/backup-restores-a-mix.md)
 - [The backup's timer failed after a switchover, and skipped a night each spring](bugs/backups-timer.md)
+- [A faulty standby could abort a source node](bugs/bad-ack-aborted-the-source.md)
 - [With both promoted copies lost, a restore blanked what the deposed site still had](bugs/both-promoted-copies-lost.md)
 - [Three seconds of a full disk ended the oldest snapshot](bugs/briefly-full-disk-ends-a-snapshot.md)
+- [A disk that was only busy passed for one that hangs](bugs/busy-volumes-passed-for-a-hung-disk.md)
 - [A carry-back overwrote the promoted site's older image in place](bugs/c01-carry-back-in-place.md)
 - [A deposed site was asked for what it never had (C5, C6, C7)](bugs/c05-group-changed-while-deposed.md)
 - [Under a cap, two writes stop the recovery point (N75)](bugs/cap-starves-a-quiet-shard.md)
@@ -265,12 +268,14 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [After a handover at a promoted site, split databases stayed down](bugs/heir-asks-anew-at-each-commit.md)
 - [N157: an heir that was still applying trims never served](bugs/heir-hangs-after-many-trims.md)
 - [N225: a promoted site showed a lag though the other site had nothing](bugs/heir-shows-its-own-cut.md)
+- [An heir served nothing until its volumes had taken its whole journal](bugs/heir-waited-for-its-volumes.md)
 - [A full history passed `history.size` between two checks](bugs/history-passes-its-size.md)
 - [Seven holes beside the vote](bugs/holes-beside-the-vote.md)
 - [`qemu-img convert` of an export left out flushed writes](bugs/holes-inside-a-sector.md)
 - [A block that was being written in part escaped the comparison of copies](bugs/hot-block-escapes-the-comparison.md)
 - [One hung standby disk hung `promote --at` and `rollback`](bugs/hung-standby-disk-hangs-going-back.md)
 - [A stall of every standby disk moved a stream to the other copy](bugs/idle-partner-passes-for-prompt.md)
+- [An idle shard never forgot what a rejoin had sent](bugs/idle-shard-kept-what-a-rejoin-sent.md)
 - [An incremental backup reads empty space](bugs/incremental-backup-reads-holes.md)
 - [`init` gave a site of one or two hosts a single etcd member (U1, K10, U8)](bugs/init-gave-a-small-site-one-etcd-member.md)
 - [`systemctl isolate` stops the engines for good (N87)](bugs/isolate-stops-the-engines.md)
@@ -320,6 +325,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Local copies were neither verified nor reported (N20, K24)](bugs/local-copies-go-unchecked.md)
 - [A local copy gets an added volume only as fast as the link](bugs/local-copy-waits-for-the-link.md)
 - [N204: a node that heard of a lock before an earlier removal refused that config](bugs/lock-overtakes-a-removal.md)
+- [A backlog by reference lost all its cuts at the default journal size](bugs/long-batches-gave-up-a-backlogs-cuts.md)
 - [A volume that a promotion lost came back blank under its old export name](bugs/lost-volume-keeps-its-name.md)
 - [The manual was wrong, silent or at odds with itself (N54)](bugs/manual-at-odds-with-itself.md)
 - [A volume with many holes backed up slowly (N169)](bugs/many-holes-back-up-slowly.md)
@@ -353,6 +359,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N70: freeing what `status` asked for was not enough](bugs/n70-status-asks-for-too-little.md)
 - [A client of a removed volume reconnected to its namesake, and read zeroes](bugs/namesake-keeps-the-export-name.md)
 - [A new volume was withheld for its namesake (N121)](bugs/namesake-of-a-withheld-volume.md)
+- [A new channel shipped nothing until the source's volumes had caught up](bugs/new-channel-waited-for-the-volumes.md)
 - [The manual's change of path was not taken for an adopted volume (N43)](bugs/new-path-of-an-adopted-volume.md)
 - [A shard that was added after a promotion passed for a lost disk at the old source](bugs/new-shard-passes-for-a-lost-disk.md)
 - [A new volume in a parted database cost its neighbours their last whole cut](bugs/new-volume-drops-kept-cut.md)

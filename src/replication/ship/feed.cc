@@ -1,5 +1,7 @@
 #include "ship/feed.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 
 #include "backlog/extent_set.h"
@@ -15,9 +17,11 @@ namespace {
 constexpr std::uint64_t kWorthwhileBytes = 128 * kKiB;
 constexpr std::uint64_t kSpoolAheadBytes = 8 * kMiB;
 constexpr std::uint64_t kBehindCuts = 8;
-// A read waits for the applier, which moves in steps of up to 4 MiB. To catch up with a busy shard
-// it must take more than that.
-constexpr std::uint64_t kMostChunksInRead = 64;
+// Reads take turns with the applier. To catch up with a busy shard, one may go on for longer than
+// it has waited.
+constexpr int kReadingToWaiting = 2;
+constexpr Nanos kLeastTimeOfRead = 300ms;
+constexpr Nanos kMostTimeOfRead = 5s;
 
 struct ChainRead {
   Result<std::vector<backlog::Chunk>> chunks;  // None if it must wait.
@@ -42,35 +46,37 @@ std::set<Extent> marked_in(const std::vector<backlog::Chunk>& chunks) {
   return marked;
 }
 
-// The next chunk, closing the open cycle at `applied` if no closed one is left.
-Result<backlog::Chunk> read_chain(backlog::Chain& chain, store::Image& image,
-                                  const backlog::Delivery& sent, Lsn applied,
-                                  std::uint64_t max_bytes) {
+// The next chunk, closing the open cycle at `applied` if no closed one is left. None if that is not
+// known.
+Result<std::optional<backlog::Chunk>> read_chain(backlog::Chain& chain, store::Image& image,
+                                                 const backlog::Delivery& sent,
+                                                 std::optional<Lsn> applied,
+                                                 std::uint64_t max_bytes) {
   auto chunk = chain.read(image, sent.exact, sent.partial, max_bytes);
-  if (chunk && !*chunk) {
-    TRY(chain.close(applied, 0));
-    chunk = chain.read(image, sent.exact, sent.partial, max_bytes);
-  }
-  TRY(chunk);
-  if (*chunk) return std::move(**chunk);
-  if (applied > sent.exact && chain.summary().open_bytes != 0) {
+  if (!chunk || *chunk || !applied) return chunk;
+  TRY(chain.close(*applied, 0));
+  chunk = chain.read(image, sent.exact, sent.partial, max_bytes);
+  if (!chunk || *chunk) return chunk;
+  if (*applied > sent.exact && chain.summary().open_bytes != 0) {
     return fail("the backlog has changes that it cannot give yet");
   }
-  return backlog::Chunk{.cycle = {.end = applied}, .next = sent.partial, .ends_cycle = true};
+  return backlog::Chunk{.cycle = {.end = *applied}, .next = sent.partial, .ends_cycle = true};
 }
 
-// At least one chunk, and at most `most_chunks` of the same cycle.
+// The next chunk, and more of the same cycle while it `may_go_on` after so many.
 Result<std::vector<backlog::Chunk>> read_chunks(backlog::Chain& chain, store::Image& image,
-                                                backlog::Delivery sent, Lsn applied,
-                                                std::uint64_t max_bytes, std::size_t most_chunks) {
+                                                backlog::Delivery sent, std::optional<Lsn> applied,
+                                                std::uint64_t max_bytes,
+                                                absl::FunctionRef<bool(std::size_t)> may_go_on) {
   std::vector<backlog::Chunk> chunks;
   do {
-    auto chunk = read_chain(chain, image, sent, applied, max_bytes);
-    TRY(chunk);
-    set_checksums(chunk->pieces, chunk->data);
-    sent.partial = chunk->next;
-    chunks.push_back(std::move(*chunk));
-  } while (!chunks.back().ends_cycle && chunks.size() < most_chunks);
+    auto read = read_chain(chain, image, sent, applied, max_bytes);
+    TRY(read);
+    if (!*read) break;
+    backlog::Chunk& chunk = chunks.emplace_back(std::move(**read));
+    set_checksums(chunk.pieces, chunk.data);
+    sent.partial = chunk.next;
+  } while (!chunks.back().ends_cycle && may_go_on(chunks.size()));
   return chunks;
 }
 
@@ -104,6 +110,12 @@ bool Feed::is_inside_cycle() const {
   const backlog::Cursor cursor = from_wire(sent_.partial());
   return sent_.has_newest() && cursor.cycle != backlog::CycleId{} &&
          cursor.offset != backlog::kPastTheEnd.offset;
+}
+
+// The chain has only what they have taken, and the journal still has the rest.
+bool Feed::outruns_volumes() const {
+  return sent_.round() == 0 && !is_inside_cycle() && position() >= outbox_.store().tail() &&
+         position() < outbox_.settled() && outbox_.are_volumes_behind();
 }
 
 bool Feed::reads_spool() const {
@@ -152,18 +164,27 @@ void Feed::next(std::uint64_t max_bytes, Callback<Result<std::optional<Draft>>> 
     awaits_spans_ = std::move(done);
     return;
   }
-  if (!is_before_journal()) return done(from_journal(max_bytes));
+  if (!is_before_journal() || outruns_volumes()) return done(from_journal(max_bytes));
 
   is_reading_ = true;
   outbox_.leave_fuzzy_range();
+  outbox_.flush_limit();
+  const std::optional<Lsn> applied = outbox_.where_to_read(position(), Lsn{sent_.newest().lsn()});
   outbox_.with_chain(
-      [sent = delivery_of(sent_), applied = outbox_.flush_limit(), max_bytes,
-       most_chunks = std::min(room_bytes / max_bytes, kMostChunksInRead),
+      applied,
+      [sent = delivery_of(sent_), applied, max_bytes, most_chunks = room_bytes / max_bytes,
+       &clock = outbox_.clock(), asked_at = outbox_.clock().steady(),
        is_in_flight = has_unacknowledged(),
        known = merges_at_last_read_](backlog::Chain& chain, store::Image& image) {
         const std::uint64_t merges = chain.summary().merges;
         if (is_in_flight && merges != known) return ChainRead{{}, known};
-        ChainRead read{read_chunks(chain, image, sent, applied, max_bytes, most_chunks), merges};
+        const Nanos now = clock.steady();
+        const Nanos until = now + std::clamp(kReadingToWaiting * (now - asked_at), kLeastTimeOfRead,
+                                             kMostTimeOfRead);
+        auto may_go_on = [&](std::size_t chunks) {
+          return chunks < most_chunks && clock.steady() < until;
+        };
+        ChainRead read{read_chunks(chain, image, sent, applied, max_bytes, may_go_on), merges};
         if (read.chunks) read.marked = marked_in(*read.chunks);
         return read;
       },

@@ -60,6 +60,7 @@ class Feed {
  private:
   bool is_before_journal() const;
   bool is_inside_cycle() const;
+  bool outruns_volumes() const;
   bool reads_spool() const;
   void mend(const std::set<Extent>& marked, Callback<> done);
   void read_spool_ahead();

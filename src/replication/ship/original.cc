@@ -22,9 +22,10 @@ void on_image(store::Store& store, Lsn lsn, Work work, Callback<Result<T>> done)
 template <typename T, typename Work>
 void between_steps(Outbox& outbox, Work work, Callback<Result<T>> done) {
   store::Store& store = outbox.store();
-  // The applier waits for disk space, and the chain has gone on without it.
+  // The applier is behind or waits for disk space, and the chain has gone on without it.
   if (store.applied() < outbox.summary().base && rule_holds("compare-what-waits-for-space-too")) {
     return outbox.with_chain(
+        outbox.flush_limit(),
         [work = std::move(work)](backlog::Chain&, store::Image& image) mutable {
           return work(image);
         },

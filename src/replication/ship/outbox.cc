@@ -17,6 +17,7 @@ constexpr std::uint64_t kSeekBytes = 64 * kKiB;
 // Without the spool's cuts the whole group's image stands still, so folding must save a lot.
 constexpr std::uint64_t kLeastFoldingGain = 4;
 constexpr std::uint64_t kLeastJournalsToFold = 2;
+constexpr std::uint64_t kMostAwaitedBytes = 4 * kMiB;  // A few seconds of a hard disk.
 
 }  // namespace
 
@@ -272,7 +273,7 @@ void Outbox::pass_on_news() {
   const auto delivered = std::exchange(delivered_, std::nullopt);
   const auto committed = std::exchange(committed_, std::nullopt);
   const auto whole = std::exchange(committed_whole_, std::nullopt);
-  run_job(limit_,
+  run_job(std::nullopt,
           [=](backlog::Chain& chain, store::Image&) {
             if (delivered) chain.deliver(*delivered);
             if (whole) chain.commit(*whole);
@@ -284,18 +285,42 @@ void Outbox::pass_on_news() {
   }
 }
 
-void Outbox::run_job(Lsn at, Callback<backlog::Chain&, store::Image&> work, Callback<> done) {
-  auto summary = std::make_shared<backlog::Summary>();
-  jobs_.run_at(
-      at,
-      [chain = chain_, summary, work = std::move(work)](store::Image& image) mutable {
-        work(*chain, image);
-        *summary = chain->summary();
-      },
-      lifetime_.guard([this, summary, done = std::move(done)]() mutable {
-        summary_ = std::move(*summary);
-        if (done) done();
-      }));
+bool Outbox::are_volumes_behind() const {
+  return limit_ - std::min(limit_, store_.applied()) >
+             std::min(store_.capacity() / 8, kMostAwaitedBytes) &&
+         rule_holds("ship-before-the-volumes-catch-up");
+}
+
+std::optional<Lsn> Outbox::where_to_read(Lsn exact, Lsn newest) const {
+  if (waiting_calls_ != 0 || !are_volumes_behind()) return limit_;
+  const bool has_cycle = !summary_.closed.empty() && summary_.closed.back().end > exact;
+  if (has_cycle && !jobs_.has_overtaken()) return std::nullopt;
+  return std::min(std::max({exact, newest, jobs_.earliest(), fuzzy_until_}), limit_);
+}
+
+void Outbox::run_in_turn(std::optional<Lsn> at, ChainWork work, Callback<> done) {
+  pass_on_news();
+  if (!at && waiting_calls_ == 0) return run_job(at, std::move(work), std::move(done));
+  ++waiting_calls_;
+  run_job(at.value_or(limit_), std::move(work), [this, done = std::move(done)]() mutable {
+    --waiting_calls_;
+    done();
+  });
+}
+
+void Outbox::run_job(std::optional<Lsn> at, ChainWork work, Callback<> done) {
+  auto after = std::make_shared<std::pair<std::uint64_t, backlog::Summary>>();
+  auto run = [chain = chain_, count = jobs_run_, after,
+              work = std::move(work)](store::Image& image) mutable {
+    work(*chain, image);
+    *after = {++*count, chain->summary()};
+  };
+  auto finish = lifetime_.guard([this, after, done = std::move(done)]() mutable {
+    if (after->first > summarized_after_) std::tie(summarized_after_, summary_) = std::move(*after);
+    if (done) done();
+  });
+  at ? jobs_.run_at(*at, std::move(run), std::move(finish))
+     : store_.run_between_steps(std::move(run), std::move(finish));
 }
 
 }  // namespace tidemark::ship

@@ -26,6 +26,7 @@ class Outbox {
                                Lsn epoch_begin);
   Outbox(env::Env env, store::Store& store, cut::Gate& gate, const backlog::Folder& folder);
 
+  const env::Clock& clock() const { return env_.clock; }
   store::Store& store() const { return store_; }
   cut::Gate& gate() const { return gate_; }
   CutList& cuts() { return cuts_; }
@@ -60,14 +61,23 @@ class Outbox {
   // its end. This moves limit() to where one may.
   void leave_fuzzy_range();
 
-  // Runs work(chain, image) on the applier's worker, with the image exactly at limit(), and passes
-  // its result to `done` on the loop.
+  // The volumes will not be at limit() within moments.
+  bool are_volumes_behind() const;
+  // Where the image must be for a read of the chain by one who has all up to `exact`, and some up
+  // to `newest`. That is limit(), unless they are behind. A closed cycle may then be read anywhere.
+  std::optional<Lsn> where_to_read(Lsn exact, Lsn newest) const;
+  // Only a cut after its head can show the standby to have committed what a comparison marked.
+  bool needs_a_record() const { return summary_.keeps_marks_until >= store_.head(); }
+
+  // Runs work(chain, image) on the applier's worker, and passes its result to `done` on the loop.
+  // The chain has all the standby's news, and the image is exactly at `lsn`: limit(), or what
+  // where_to_read() has just given. With none it runs after the applier's present step, and the
+  // image may be anywhere before limit(). No call overtakes an earlier one.
   template <typename Work, typename Done>
-  void with_chain(Work work, Done done) {
+  void with_chain(std::optional<Lsn> lsn, Work work, Done done) {
     auto result = std::make_shared<std::invoke_result_t<Work&, backlog::Chain&, store::Image&>>();
-    pass_on_news();
-    run_job(
-        limit_,
+    run_in_turn(
+        lsn,
         [result, work = std::move(work)](backlog::Chain& chain, store::Image& image) mutable {
           *result = work(chain, image);
         },
@@ -75,7 +85,10 @@ class Outbox {
   }
 
  private:
-  void run_job(Lsn at, Callback<backlog::Chain&, store::Image&> work, Callback<> done);
+  using ChainWork = Callback<backlog::Chain&, store::Image&>;
+
+  void run_in_turn(std::optional<Lsn> at, ChainWork work, Callback<> done);
+  void run_job(std::optional<Lsn> at, ChainWork work, Callback<> done);
   void pass_on_news();
   void pass_on_news_soon();
   void recover_spool();
@@ -100,6 +113,9 @@ class Outbox {
   backlog::Jobs jobs_;
   std::unique_ptr<backlog::Spool> spool_;
   backlog::Summary summary_;
+  std::shared_ptr<std::uint64_t> jobs_run_ = std::make_shared<std::uint64_t>();  // The worker's.
+  std::uint64_t summarized_after_ = 0;  // So many of those.
+  std::size_t waiting_calls_ = 0;       // Of with_chain(), for an lsn.
   CutList cuts_;
   Lsn limit_;
   Lsn fuzzy_until_;

@@ -75,8 +75,11 @@ bool names_only_present_volumes(const backlog::Chain& chain, store::Image& image
   return true;
 }
 
-Result<Plan> make_plan(backlog::Chain& chain, store::Image& image, const Facts& facts) {
+// Unless the image `is_at_limit`, there is none where that would take a comparison.
+Result<std::optional<Plan>> make_plan(backlog::Chain& chain, store::Image& image,
+                                      const Facts& facts, bool is_at_limit) {
   if (!names_only_present_volumes(chain, image)) {
+    if (!is_at_limit) return std::nullopt;
     TRY(chain.reset(facts.applied, {}));
   }
   const backlog::Summary summary = chain.summary();
@@ -88,6 +91,7 @@ Result<Plan> make_plan(backlog::Chain& chain, store::Image& image, const Facts& 
   memo.set_session(generation);
   memo.set_channel(facts.channel);
   if (comparison_stands(memo, summary, facts)) {
+    if (!is_at_limit) return std::nullopt;
     TRY(save_memo(chain, memo));
     return Plan{generation, memo};
   }
@@ -105,6 +109,7 @@ Result<Plan> make_plan(backlog::Chain& chain, store::Image& image, const Facts& 
     return Plan{generation};
   }
 
+  if (!is_at_limit) return std::nullopt;
   // All that this site changed is still in the chain, so only the other's changes are missing.
   const bool can_list = memo.has_parent() && facts.may_list_changes &&
                         standby.diverged_epoch() == memo.parent_epoch() &&
@@ -190,24 +195,29 @@ Resume::Resume(env::Env env, Outbox& outbox, const VolumeSizes& volumes, std::ui
       epoch_(epoch),
       line_(std::move(events.ask_digests)),
       done_(std::move(events.done)) {
-  plan(true);
+  const bool may_go_on = standby_.epoch() == epoch_ && standby_.round() == 0;
+  plan(true, !may_go_on || !rule_holds("ship-before-the-volumes-catch-up"));
 }
 
-void Resume::plan(bool may_list_changes) {
+void Resume::plan(bool may_list_changes, bool is_at_limit) {
   const Facts facts{.standby = standby_,
                     .standby_store = standby_store_,
                     .is_this_epoch = standby_.epoch() == epoch_,
                     .may_list_changes = may_list_changes,
                     .applied = outbox_.flush_limit(),
                     .channel = channel_};
-  outbox_.with_chain([facts](backlog::Chain& chain,
-                             store::Image& image) { return make_plan(chain, image, facts); },
-                     lifetime_.guard([this](Result<Plan> plan) {
-                       if (!plan) return finish(std::unexpected(plan.error()));
-                       if (plan->comparison) return compare(*plan->comparison);
-                       standby_.set_batches(plan->batches);
-                       finish(standby_);
-                     }));
+  auto work = [=](backlog::Chain& chain, store::Image& image) {
+    return make_plan(chain, image, facts, is_at_limit);
+  };
+  auto done = lifetime_.guard([=, this](const Result<std::optional<Plan>>& made) {
+    if (!made) return finish(std::unexpected(made.error()));
+    if (!*made) return plan(may_list_changes, true);
+    if ((*made)->comparison) return compare(*(*made)->comparison);
+    standby_.set_batches((*made)->batches);
+    finish(standby_);
+  });
+  outbox_.with_chain(is_at_limit ? std::optional(facts.applied) : std::nullopt, work,
+                     std::move(done));
 }
 
 void Resume::compare(proto::Comparison comparison) {
@@ -228,7 +238,7 @@ void Resume::list_changes() {
   *request.mutable_changes()->mutable_since() = comparison_->parent();
   line_.ask(std::move(request), [this](const proto::Digests& digests) {
     const proto::Changes& changes = digests.changes();
-    if (!changes.is_known()) return plan(false);
+    if (!changes.is_known()) return plan(false, true);
     auto extents = extents_of(changes, volumes_);
     if (!extents) return finish(std::unexpected(extents.error()));
     mark(std::move(*extents),
@@ -264,6 +274,7 @@ void Resume::mark(std::vector<Extent> extents, std::optional<backlog::Cursor> ne
   after.set_is_done(!next);
   if (next) *after.mutable_next() = to_wire(*next);
   outbox_.with_chain(
+      outbox_.flush_limit(),
       [extents = std::move(extents), after](backlog::Chain& chain, store::Image&) -> Status {
         TRY(chain.mark(extents, after.SerializeAsString()));
         // A batch of this round tells the standby that the chain knows every difference.

@@ -51,7 +51,7 @@ class Resume {
   std::optional<double> compared() const;
 
  private:
-  void plan(bool may_list_changes);
+  void plan(bool may_list_changes, bool is_at_limit);
   void compare(proto::Comparison comparison);
   void list_changes();
   void walk_trees();

@@ -162,10 +162,15 @@ dedup::Reach Sender::reach() const {
   return last_ack_->is_slow_to_read() ? dedup::Reach::kWindow : dedup::Reach::kVolumes;
 }
 
+// A position counts only once it is found in this history: the journal can be cut at no other.
 void Sender::on_ack(const proto::Ack& ack) {
+  auto is_ours = [this](const wire::Position& position) {
+    return outbox_.store().has_in_history(from_wire(position));
+  };
   if (ack.durable().batches() > first_batch_) {
-    if (Lsn{ack.durable().exact().lsn()} > transmitter_->position()) {
-      return standby_.hang_up({"the standby acknowledged more than it was sent"});
+    if (Lsn{ack.durable().exact().lsn()} > transmitter_->position() ||
+        !is_ours(ack.durable().exact())) {
+      return standby_.hang_up({"the standby acknowledged what it was not sent"});
     }
     if (ack.durable().batches() > delivered_->batches()) {
       unacknowledged_since_ = env_.clock.steady();
@@ -174,7 +179,9 @@ void Sender::on_ack(const proto::Ack& ack) {
     outbox_.on_delivered(delivery_of(*delivered_));
   }
   const Lsn committed{ack.committed().source_position().lsn()};
-  if (delivered_->round() == 0 && committed <= Lsn{delivered_->exact().lsn()}) {
+  // Its image may be of an earlier epoch or disk.
+  if (delivered_->round() == 0 && committed <= Lsn{delivered_->exact().lsn()} &&
+      is_ours(ack.committed().source_position())) {
     outbox_.on_committed(committed, !ack.has_whole());
   }
   for (const auto& [id, bytes] : ack.unused_files()) {

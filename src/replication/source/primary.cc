@@ -253,6 +253,11 @@ void Primary::take_cut(const cut::CompleteCut& cut) {
 }
 
 void Primary::ship() {
+  if (frontend_ && sender_ && outbox_->needs_a_record() &&
+      rule_holds("a-comparison-ends-with-a-record")) {
+    owes_note_ = true;
+    append_owed_note();
+  }
   if (local_feed_) local_feed_->pump();
   if (extra_feed_) extra_feed_->pump();
   if (sender_) sender_->on_progress();

@@ -69,6 +69,7 @@ struct Summary {
   std::uint64_t memory_bytes = 0;
   std::uint64_t merges = 0;  // Times that closed cycles were merged into the open one.
   bool holds_marks = false;  // Some marked extents are undelivered: only read() can send them.
+  std::optional<Lsn> keeps_marks_until;  // Delivered ones, until a commit is past there.
 };
 
 struct Piece {

@@ -1,5 +1,7 @@
 #include "backlog/jobs.h"
 
+#include <algorithm>
+
 #include "base/rules.h"
 
 namespace tidemark::backlog {
@@ -12,7 +14,7 @@ void Jobs::Job::run_once(store::Image& image) {
 
 void Jobs::run_at(Lsn lsn, Callback<store::Image&> work, Callback<> done) {
   const auto job = std::make_shared<Job>(lsn, std::move(work), std::move(done));
-  unfinished_.push_back(job);
+  unfinished_.insert(std::ranges::upper_bound(unfinished_, lsn, {}, &Job::lsn), job);
   overtake_if_stuck();
   if (job->is_overtaking) return;
   store_.run_at(
@@ -37,6 +39,7 @@ void Jobs::overtake(const std::shared_ptr<Job>& job) {
     patch_ = std::make_shared<Patch>();
     patched_from_ = patched_to_ = store_.applied();
   }
+  overtaken_to_ = job->lsn;
   const Lsn from = std::exchange(patched_to_, job->lsn);
   store_.run_between_steps(
       [job, chain = chain_, patch = patch_,

@@ -19,8 +19,10 @@ class Jobs {
   Jobs(store::Store& store, std::shared_ptr<Chain> chain)
       : store_(store), chain_(std::move(chain)) {}
 
-  // As Store::run_at(). `lsn` never falls from one call to the next.
+  // As Store::run_at(). `lsn` is at least earliest().
   void run_at(Lsn lsn, Callback<store::Image&> work, Callback<> done);
+  Lsn earliest() const { return std::max(store_.scheduled(), overtaken_to_); }
+  bool has_overtaken() const { return overtaken_to_ > store_.applied(); }  // The chain is ahead.
   // Call when the store has made progress, or has begun to wait.
   void overtake_if_stuck();
 
@@ -40,7 +42,8 @@ class Jobs {
 
   store::Store& store_;
   std::shared_ptr<Chain> chain_;
-  std::deque<std::shared_ptr<Job>> unfinished_;
+  std::deque<std::shared_ptr<Job>> unfinished_;  // By lsn.
+  Lsn overtaken_to_{};
   std::shared_ptr<Patch> patch_;  // While the applier waits for space.
   Lsn patched_from_{};
   Lsn patched_to_{};

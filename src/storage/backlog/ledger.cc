@@ -443,6 +443,9 @@ Summary Ledger::summary() const {
     summary.spooled_bytes += set.extents.bytes();
     summary.spooled_extents += set.extents.count();
   }
+  for (const Cycle& set : delivered_) {
+    if (set.marked) summary.keeps_marks_until = set.end;
+  }
   summary.delivered = delivery_;
   summary.memo = memo_;
   summary.memory_bytes = memory_bytes();
