@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "cli/command.h"
+#include "cli/crash_trace.h"
 #include "cli/errand.h"
 #include "cli/output.h"
 #include "cli/streams.h"
@@ -51,6 +52,7 @@ int run(CLI::App& app, int argc, char** argv) {
 
 int main(int argc, char** argv) try {
   guard_standard_streams();
+  trace_crashes();
   CLI::App app("Keeps a remote site's copy of block volumes current and in write order.",
                "tidemark");
   app.set_version_flag("--version", "tidemark " TIDEMARK_VERSION);

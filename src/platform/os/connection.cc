@@ -50,14 +50,15 @@ Connection::Connection(Transport& transport, Owner& owner, std::unique_ptr<Socke
   socket_ = std::move(accepted);
 }
 
-// The socket must be destroyed on the loop, so `done` holds it and not `work`.
+// The descriptor must be closed on the loop, so `done` holds it and not `work`.
 void Connection::lend(auto& worker, bool reads, auto work, auto done) {
   loan_ = Loan{reads, heard()};
-  worker.compute(std::move(work), lifetime_.guard([this, done, socket = socket_, tls = tls_,
-                                                   parser = parser_](const Result<bool>& outcome) {
-    loan_.reset();
-    done(outcome);
-  }));
+  worker.compute(std::move(work),
+                 lifetime_.guard([this, done, open = socket_->keep_open(), tls = tls_,
+                                  parser = parser_](const Result<bool>& outcome) {
+                   loan_.reset();
+                   done(outcome);
+                 }));
 }
 
 Connection::Heard Connection::heard() const {
@@ -66,14 +67,14 @@ Connection::Heard Connection::heard() const {
 }
 
 void Connection::answer() {
-  if (transport_.gate != nullptr) caller_host_ = host_at_other_end(socket_->descriptor());
+  if (transport_.gate != nullptr) caller_host_ = host_at_other_end(descriptor());
   start_tls(TlsStream::Side::kAcceptor);
 }
 
 void Connection::start_tls(TlsStream::Side side) {
-  tls_ = std::make_shared<TlsStream>(transport_.identity.context().get(), socket_->descriptor(),
-                                     side, transport_.clock);
-  if (bulk_) tune_for_bulk(socket_->descriptor(), *bulk_);
+  tls_ = std::make_shared<TlsStream>(transport_.identity.context().get(), descriptor(), side,
+                                     transport_.clock);
+  if (bulk_) tune_for_bulk(descriptor(), *bulk_);
   shake_hands();
 }
 
@@ -134,7 +135,7 @@ Status Connection::check_peer() {
   }
   peer_ = {name, role == pki::Role::kOperator, guest};
   if (transport_.gate == nullptr) return {};
-  auto pass = transport_.gate->let_in(*subject, socket_->descriptor());
+  auto pass = transport_.gate->let_in(*subject, descriptor());
   if (!pass && pass.error().code == EACCES && !dialled_) {
     transport_.gate->note({*subject, caller_host_, {}, pass.error().message});
   }
@@ -149,7 +150,7 @@ void Connection::note_visit(const Bytes& errand) {
 
 void Connection::set_bulk(Congestion congestion) {
   bulk_ = congestion;
-  if (tls_) tune_for_bulk(socket_->descriptor(), congestion);
+  if (tls_) tune_for_bulk(descriptor(), congestion);
 }
 
 void Connection::set_read_delay(Nanos delay) {
@@ -168,7 +169,7 @@ void Connection::let_stream_gather() {
   if (is_stream) gather_timer_->set(read_delay_);
   if (std::exchange(is_gathering_, is_stream) == is_stream) return;
   const int least_bytes = is_stream ? kSmallBytes : 1;
-  setsockopt(socket_->descriptor(), SOL_SOCKET, SO_RCVLOWAT, &least_bytes, sizeof least_bytes);
+  setsockopt(descriptor(), SOL_SOCKET, SO_RCVLOWAT, &least_bytes, sizeof least_bytes);
 }
 
 void Connection::open_lane(env::LaneEvents events) {
@@ -182,7 +183,7 @@ void Connection::open_lane(env::LaneEvents events) {
   lane_ = std::make_unique<LaneStream>(
       LaneStream::Means{transport_.clock, transport_.reactor, transport_.crew,
                         transport_.lane_threads},
-      socket_, tls_,
+      std::move(socket_), tls_,
       LaneStream::Events{[this](Frame frame) { owner_->on_frame(*this, std::move(frame)); },
                          [this](Error error) { end(std::move(error)); }},
       std::move(events));
@@ -192,7 +193,7 @@ bool Connection::has_heard() {
   if (!tls_) return false;
   if (loan_ && loan_->reads) return true;  // The wait is ours, not the peer's.
   if (std::exchange(bytes_heard_, heard().bytes) != heard().bytes) return true;
-  pollfd unread{.fd = socket_->descriptor(), .events = POLLIN};
+  pollfd unread{.fd = descriptor(), .events = POLLIN};
   return poll(&unread, 1, 0) != 0;
 }
 
@@ -328,7 +329,7 @@ void Connection::note_push(const Result<bool>& is_unblocked) {
   if (!is_unblocked) {
     // The reader meets the end as well, after whatever the peer said last, and reports it.
     writing_ = Writing::kBroken;
-    shutdown(socket_->descriptor(), SHUT_RDWR);
+    shutdown(descriptor(), SHUT_RDWR);
   } else if (!*is_unblocked) {
     writing_ = Writing::kBlocked;
     socket_->when_writable(lifetime_.guard([this] {

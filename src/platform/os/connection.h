@@ -67,7 +67,7 @@ class Connection {
   void set_bulk(Congestion congestion);
   // See env::ChannelOptions.
   void set_read_delay(Nanos delay);
-  TcpFlow flow() const { return tls_ ? flow_of(socket_->descriptor()) : TcpFlow{}; }
+  TcpFlow flow() const { return tls_ ? flow_of(descriptor()) : TcpFlow{}; }
   void watch_the_path() { path_.note(flow()); }  // Call it when the peer was just heard.
   bool loses_large_packets() const { return path_.is_convinced(flow()); }
   std::size_t limit_later_packets();  // Gives the limit.
@@ -111,6 +111,7 @@ class Connection {
 
   Connection(Transport& transport, Owner& owner);
   void lend(auto& worker, bool reads, auto work, auto done);
+  int descriptor() const { return lane_ ? lane_->descriptor() : socket_->descriptor(); }
   Heard heard() const;
   void start_tls(TlsStream::Side side);
   void shake_hands();
@@ -137,14 +138,14 @@ class Connection {
   Owner* owner_;
   std::optional<std::string> dialled_;
   env::Peer peer_;
-  std::string caller_host_;  // The socket forgets it once the caller has gone.
-  // A loan is of these three, and may outlast the connection.
-  std::shared_ptr<Socket> socket_;
+  std::string caller_host_;         // The socket forgets it once the caller has gone.
+  std::unique_ptr<Socket> socket_;  // Until a lane takes it.
+  // A loan is of these two and of the socket's descriptor, and may outlast the connection.
   std::shared_ptr<TlsStream> tls_;
   std::shared_ptr<FrameParser> parser_ = std::make_shared<FrameParser>();
-  std::shared_ptr<Gate::Pass> pass_;
   std::optional<Loan> loan_;
   std::unique_ptr<LaneStream> lane_;  // If there is one, only it reads and writes.
+  std::shared_ptr<Gate::Pass> pass_;  // Ends before the descriptor is closed.
   std::unique_ptr<env::Timer> greeting_timer_;
   std::optional<Congestion> bulk_;
   BlackHoleWatch path_;

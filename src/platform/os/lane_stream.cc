@@ -17,7 +17,7 @@ constexpr std::uint64_t kFrameCostBytes = kKiB;         // Counts tiny frames ag
 
 }  // namespace
 
-LaneStream::LaneStream(Means means, std::shared_ptr<Socket> socket, std::shared_ptr<TlsStream> tls,
+LaneStream::LaneStream(Means means, std::unique_ptr<Socket> socket, std::shared_ptr<TlsStream> tls,
                        Events events, env::LaneEvents lane_events)
     : clock_(means.clock),
       reactor_(means.reactor),
@@ -193,10 +193,10 @@ void LaneStream::push() {
   note_push(tls_->push());
 }
 
-// The socket must be destroyed on the loop, so `done` holds it and not `work`.
+// The descriptor must be closed on the loop, so `done` holds it and not `work`.
 void LaneStream::push_in_job() {
   is_lent_ = true;
-  auto done = [this, alive = std::weak_ptr(alive_), socket = socket_,
+  auto done = [this, alive = std::weak_ptr(alive_), open = socket_->keep_open(),
                tls = tls_](const Result<bool>& is_unblocked) {
     if (alive.expired()) return;
     is_lent_ = false;

@@ -38,8 +38,8 @@ class LaneStream final : private LaneThread::Reader {
     LaneThreads& threads;
   };
 
-  // `tls` stands between two frames. Nobody else uses it or `socket` from now on.
-  LaneStream(Means means, std::shared_ptr<Socket> socket, std::shared_ptr<TlsStream> tls,
+  // `tls` stands between two frames. Nobody else uses it from now on.
+  LaneStream(Means means, std::unique_ptr<Socket> socket, std::shared_ptr<TlsStream> tls,
              Events events, env::LaneEvents lane_events);
   ~LaneStream();
 
@@ -48,6 +48,7 @@ class LaneStream final : private LaneThread::Reader {
   void send_encoded(std::vector<Bytes> pieces, std::size_t packet_bytes);
   void stop_answering();
 
+  int descriptor() const { return descriptor_; }
   std::uint64_t bytes_heard() const { return bytes_heard_.load(std::memory_order_relaxed); }
   Nanos heard_at() const { return heard_at_.load(std::memory_order_relaxed); }
 
@@ -78,7 +79,7 @@ class LaneStream final : private LaneThread::Reader {
   const env::Clock& clock_;
   Reactor& reactor_;
   env::Crew& crew_;
-  std::shared_ptr<Socket> socket_;
+  std::unique_ptr<Socket> socket_;
   const int descriptor_;
   LaneThread* thread_ = nullptr;  // Only at the callee. Its lock then guards the next group.
 

@@ -23,10 +23,10 @@ class TcpSocket final : public Socket {
   explicit TcpSocket(Reactor& reactor) : reactor_(reactor) {}
 
   void adopt(Descriptor socket) {
-    socket_ = std::move(socket);
-    watch_ = reactor_.watch(socket_.get());
+    *socket_ = std::move(socket);
+    watch_ = reactor_.watch(descriptor());
     const int yes = 1;
-    setsockopt(socket_.get(), IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
+    setsockopt(descriptor(), IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
   }
 
   void connect(const config::Address& address, Callback<Status> done) override {
@@ -42,7 +42,8 @@ class TcpSocket final : public Socket {
                    });
   }
 
-  int descriptor() override { return socket_.get(); }
+  int descriptor() override { return socket_->get(); }
+  std::shared_ptr<const Descriptor> keep_open() override { return socket_; }
   void when_readable(Callback<> ready) override { watch_->when_readable(std::move(ready)); }
   void when_writable(Callback<> ready) override { watch_->when_writable(std::move(ready)); }
 
@@ -86,7 +87,7 @@ class TcpSocket final : public Socket {
   }
 
   Reactor& reactor_;
-  Descriptor socket_{-1};
+  const std::shared_ptr<Descriptor> socket_ = std::make_shared<Descriptor>(-1);
   std::unique_ptr<env::Watch> watch_;
   std::optional<Names::Query> query_;
   std::list<Attempt> attempts_;

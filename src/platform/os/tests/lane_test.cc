@@ -214,6 +214,21 @@ TEST_F(Lanes, EitherEndLearnsThatTheOtherHasGone) {
   EXPECT_THAT(why_closed(second.calling), HasSubstr("channel 'lane' with b"));
 }
 
+// A job sends the large frame, and the answer to the small one waits in the socket.
+TEST_F(Lanes, ACallerThatEndsWhileAJobSendsTakesNoMoreAnswers) {
+  for (int round = 0; round < 20; ++round) {
+    Pair& pair = open();
+    paused_ = "a";
+    pair.caller->send_frame("0", {});
+    ASSERT_TRUE(run_until([&] { return pair.responded == 1; }));
+    pair.caller->send_frame("1", Bytes(3 * kMiB, 'x'));
+    pair.caller.reset();
+    paused_.clear();
+    EXPECT_THAT(why_closed(pair.called), HasSubstr("channel 'lane' with a"));
+    EXPECT_EQ(pair.answered, 0);
+  }
+}
+
 TEST_F(Lanes, AnOversizedFrameClosesTheChannel) {
   Pair& pair = open();
   pair.caller->send_frame("0", Bytes(5 * kMiB, 'x'));
