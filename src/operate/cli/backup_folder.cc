@@ -1,11 +1,13 @@
 #include "cli/backup_folder.h"
 
+#include <fmt/ranges.h>
 #include <libnbd.h>
 
 #include <array>
 #include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "config/load.h"
 #include "devices/child.h"
@@ -16,7 +18,8 @@ namespace {
 namespace fs = std::filesystem;
 using Connection = std::unique_ptr<nbd_handle, decltype(&nbd_close)>;
 
-constexpr std::uint64_t kMostMappedBytes = 1 * kGiB;  // In one question.
+constexpr std::uint64_t kMostMappedBytes = 1 * kGiB;                        // In one question.
+constexpr std::string_view kHasChecksums = "# This backup has checksums.";  // In its config.
 
 fs::path file_of(const fs::path& folder, const std::string& volume) {
   return folder / (volume + ".qcow2");
@@ -124,26 +127,54 @@ Status check_length(const fs::path& file) {
   return {};
 }
 
+// Only a folder's own config can tell that the release which wrote it made no checksums.
+bool may_lack_checksums(const fs::path& folder) {
+  const auto text = config::read_config_text(folder / "cluster.toml");
+  return text && !text->contains(kHasChecksums);
+}
+
 // Gives the volume's size.
-Result<std::uint64_t> check_chain(const fs::path& file) {
+Result<std::uint64_t> check_chain(const fs::path& file, std::set<std::string>& unsummed_folders) {
   const auto chain = ask_qemu("info", file);
   TRY(chain);
-  for (const nlohmann::json& link : *chain) {
+  bool rests_on_checksums = false;
+  for (const nlohmann::json& link : *chain | std::views::reverse) {
     std::error_code error;
     const fs::path path = link.value("filename", "");
-    const fs::path list = path.parent_path() / "checksums";
-    TRY(fs::exists(list, error) ? check_against(list, path) : check_length(path));
+    const fs::path folder = path.parent_path().lexically_normal();
+    const fs::path list = folder / "checksums";
+    if (fs::exists(list, error)) {
+      rests_on_checksums = true;
+      TRY(check_against(list, path));
+    } else if (!rests_on_checksums && may_lack_checksums(folder)) {
+      unsummed_folders.insert(folder);
+      TRY(check_length(path));
+    } else {
+      return fail(
+          "{} is missing, so damage could not be found. Put it back, or take another backup's "
+          "folder",
+          list.string());
+    }
   }
   return chain->front().value("virtual-size", std::uint64_t{0});
 }
 
-// By volume.
-std::map<std::string, std::string> databases_of(const config::Config& config) {
-  std::map<std::string, std::string> databases;
-  for (const auto& [name, shard] : config.shards) {
-    for (const config::Volume& volume : shard.volumes) databases[volume.name] = volume.database;
+Status check_none_is_left_out(const fs::path& folder, const config::Config& then,
+                              const config::Config& now, const BackupChoice& choice) {
+  const auto present = databases_of(now);
+  std::set<std::string> lacking;
+  for (const auto& [volume, database] : databases_of(then)) {
+    std::error_code error;
+    if (!present.contains(volume) && !choice.databases.contains(database) &&
+        !choice.without_volumes.contains(volume) && fs::exists(file_of(folder, volume), error)) {
+      lacking.insert(database);
+    }
   }
-  return databases;
+  if (lacking.empty()) return {};
+  return fail(
+      "the backup has {}, which the group lacks. Add that with `tidemark reload`, or name the "
+      "databases to restore with --database",
+      fmt::join(lacking, ", "));
 }
 
 Status check_none_was_removed(const config::Config& then, const config::Config& now,
@@ -164,16 +195,29 @@ Status check_none_was_removed(const config::Config& then, const config::Config& 
 
 }  // namespace
 
-Result<restore::Backup> check_backup(const config::Config& config, const BackupChoice& choice) {
+std::map<std::string, std::string> databases_of(const config::Config& config) {
+  std::map<std::string, std::string> databases;
+  for (const auto& [name, shard] : config.shards) {
+    for (const config::Volume& volume : shard.volumes) databases[volume.name] = volume.database;
+  }
+  return databases;
+}
+
+Result<CheckedBackup> check_backup(const config::Config& config, BackupChoice choice) {
   std::error_code error;
   const fs::path folder = fs::canonical(choice.folder, error);
   if (error) return fail("cannot open {}: {}", choice.folder, error.message());
   // `tidemark-backup` writes the config after the last volume.
   const auto then = config::load_config(folder / "cluster.toml");
   if (!then) return fail("{} is no finished backup: {}", folder.string(), then.error().message);
+  if (choice.databases.empty()) {
+    for (const auto& [volume, database] : databases_of(config)) choice.databases.insert(database);
+    TRY(check_none_is_left_out(folder, *then, config, choice));
+  }
   TRY(check_none_was_removed(*then, config, choice));
 
-  restore::Backup backup{.name = folder};
+  CheckedBackup checked{.backup = {.name = folder}, .databases = choice.databases};
+  restore::Backup& backup = checked.backup;
   for (const auto& [volume, database] : databases_of(config)) {
     if (!choice.databases.contains(database)) continue;
     if (!fs::exists(file_of(folder, volume), error)) {
@@ -183,14 +227,14 @@ Result<restore::Backup> check_backup(const config::Config& config, const BackupC
           "with `tidemark reload`",
           file_of(folder, volume).string(), database);
     }
-    const auto size = check_chain(file_of(folder, volume));
+    const auto size = check_chain(file_of(folder, volume), checked.unsummed_folders);
     TRY(size);
     backup.sizes[volume] = *size;
   }
   backup.open = [folder, sizes = backup.sizes](const std::string& volume) {
     return Qcow2Reader::open(file_of(folder, volume), sizes.at(volume));
   };
-  return backup;
+  return checked;
 }
 
 }  // namespace tidemark::cli

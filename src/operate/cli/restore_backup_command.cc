@@ -16,12 +16,22 @@ struct RestoreBackupOptions {
   bool yes = false;
 };
 
-std::set<std::string> all_databases(const config::Config& config) {
-  std::set<std::string> databases;
-  for (const auto& [name, shard] : config.shards) {
-    for (const config::Volume& volume : shard.volumes) databases.insert(volume.database);
+// The check reads the whole backup, which can take hours. The session then has the newest config.
+Result<CheckedBackup> check(Session& session, const BackupChoice& choice) {
+  const auto checker = session.env().loop.worker("check", env::Priority::kBackground);
+  auto checked = session.await<Result<CheckedBackup>>([&](auto done) {
+    checker->compute([&] { return check_backup(session.config(), choice); }, done);
+  });
+  TRY(checked);
+  const auto databases = databases_of(session.config());
+  TRY(session.retake_group_config(wire::kStallGrace));
+  if (databases_of(session.config()) != databases) {
+    return fail("a reload has changed the group's databases meanwhile. Run this again");
   }
-  return databases;
+  for (const std::string& folder : checked->unsummed_folders) {
+    fmt::print(stderr, "{} has no checksums, so damage in its data cannot be found.\n", folder);
+  }
+  return checked;
 }
 
 void describe(const restore::BackupOrder& order, const restore::Backup& backup,
@@ -38,19 +48,15 @@ void describe(const restore::BackupOrder& order, const restore::Backup& backup,
   std::fflush(stdout);
 }
 
-Status restore_backup(const Invocation& invocation, RestoreBackupOptions options) {
+Status restore_backup(const Invocation& invocation, const RestoreBackupOptions& options) {
   const auto opened = Session::open(invocation);
   TRY(opened);
   Session& session = **opened;
   TRY(session.check_nothing_is_left_out(session.site()));
-  if (options.choice.databases.empty()) options.choice.databases = all_databases(session.config());
-  const auto checker = session.env().loop.worker("check", env::Priority::kBackground);
-  const auto backup = session.await<Result<restore::Backup>>([&](auto done) {
-    checker->compute([&] { return check_backup(session.config(), options.choice); }, done);
-  });
-  if (!backup) return fail("nothing was changed: {}", backup.error().message);
-  const restore::BackupOrder order{session.site(), options.choice.databases,
-                                   options.without_standby};
+  const auto checked = check(session, options.choice);
+  if (!checked) return fail("nothing was changed: {}", checked.error().message);
+  const restore::Backup& backup = checked->backup;
+  const restore::BackupOrder order{session.site(), checked->databases, options.without_standby};
 
   restore::Progress progress;
   Forecast forecast;
@@ -63,7 +69,7 @@ Status restore_backup(const Invocation& invocation, RestoreBackupOptions options
                forecast.time_left(share, session.env().clock.steady()));
   });
   auto confirm = [&](const restore::RollbackPlan& plan) -> Status {
-    describe(order, *backup, plan);
+    describe(order, backup, plan);
     if (!options.yes) set_outcome(Outcome::kNeedsYes);
     return options.yes ? Status{} : fail("add --yes to restore it");
   };
@@ -75,7 +81,7 @@ Status restore_backup(const Invocation& invocation, RestoreBackupOptions options
   admin::Desk desk(session.env(), session.config(), session.waiter(),
                    [](const std::string& line) { fmt::print(stderr, "{}.\n", line); });
   Status outcome = restore::restore_backup(
-      desk, order, *backup, {confirm, stop_engines, [&] { release.reset(); }}, progress);
+      desk, order, backup, {confirm, stop_engines, [&] { release.reset(); }}, progress);
 
   if (!report().empty()) {
     report().update({{"done", outcome.has_value()}, {"moved_bytes", progress.moved_bytes}});
