@@ -478,12 +478,14 @@ Status HistoryService::pin_past(wire::CallerId id, const wire::CutName& cut) {
   const bool needs_the_log = caller.pin.is_lasting() || caller.pin.has_beside();
   const auto* whole = image_ && !needs_the_log ? inbox_->commitment().whole() : nullptr;
   if (whole != nullptr && wire::cut_of(whole->cut().name()) == wire::cut_of(cut)) {
-    // A view of the present takes over where that cut's layer ends.
-    const auto snapshot = take_snapshot(point_of(*whole), Lsn{image_->lsn()});
+    // A view of the present takes over where that cut's layer ends. While commits are held back,
+    // the present may still be before that cut.
+    const Lsn present{std::max(image_->lsn(), whole->lsn())};
+    const auto snapshot = take_snapshot(point_of(*whole), present);
     TRY(snapshot);
     caller.snapshot = *snapshot;
     std::vector<wire::Parting> back;
-    if (whole->lsn() != image_->lsn()) *back.emplace_back().mutable_cut() = cut;
+    if (Lsn{whole->lsn()} != present) *back.emplace_back().mutable_cut() = cut;
     go_back_to_kept(id, back);
     return {};
   }

@@ -5,6 +5,7 @@
 #include <cerrno>
 #include <set>
 
+#include "base/rules.h"
 #include "wire/extents.h"
 #include "wire/pack.h"
 
@@ -182,6 +183,13 @@ class KeptCuts::Saver final : public store::ApplyObserver {
   bool is_gone() const { return is_gone_ || failed_scrubs_ >= kMostFailedScrubs; }
   void set_has_marks(bool has_marks) { has_marks_ = has_marks; }
   void set_volumes(const VolumeIds& volumes) { volumes_ = std::make_shared<VolumeIds>(volumes); }
+  void note_dropped() { is_dropped_ = true; }
+  // Whether the applier still saves the old content of all of these.
+  bool still_saves(const VolumeIds& wanted) const {
+    const auto saved = volumes_.load();
+    if (is_dropped_) return false;
+    return saved->empty() || (!wanted.empty() && std::ranges::includes(*saved, wanted));
+  }
   std::uint64_t trimmed_bytes() const { return trimmed_bytes_; }
   void describe(Nanos now, bool is_elsewhere, admin::proto::Keeping& keeping) const {
     keeping.set_bytes(keeping.bytes() + bytes_);
@@ -231,6 +239,7 @@ class KeptCuts::Saver final : public store::ApplyObserver {
   bool is_torn_ = false;  // The layer may end in what a failed write left.
   std::atomic<bool> has_marks_ = false;
   std::atomic<bool> is_gone_ = false;
+  std::atomic<bool> is_dropped_ = false;
   std::uint64_t scrubbed_until_ = 0;
   std::uint64_t pass_end_ = 0;          // A file that keeps growing must still be read again.
   std::atomic<int> failed_scrubs_ = 0;  // In a row, at that place.
@@ -245,10 +254,15 @@ struct KeptCuts::Return {
   std::shared_ptr<Saver> saver;
   VolumeIds volumes;
 
-  // Oldest first, from returns that are newest first.
+  // Oldest first, from returns that are newest first. A commit may have ended a cut since the job
+  // was given. The applier has then gone on without saving, and the layer would give a mix.
   static Result<undo::LayerFiles> files_of(const std::vector<Return>& returns) {
     undo::LayerFiles files;
     for (const auto& [saver, volumes] : returns) {
+      if (!saver->still_saves(volumes) && rule_holds("only-a-kept-cut-is-gone-back-to")) {
+        return fail("it no longer keeps cut {}, as later commits have replaced it",
+                    saver->cut().number());
+      }
       TRY(saver->put_back_if_gone());
       for (undo::LayerFile& file : saver->files(volumes))
         files.insert(files.begin(), std::move(file));
@@ -264,7 +278,12 @@ KeptCuts::KeptCuts(env::Env env, store::Store& store, std::string folder)
       watch_timer_(env.loop.timer([this] { watch(); })) {}
 
 KeptCuts::~KeptCuts() {
-  for (const auto& [number, saver] : savers_) store_.remove_observer(saver);
+  for (const auto& [number, saver] : savers_) stop(saver);
+}
+
+void KeptCuts::stop(const std::shared_ptr<Saver>& saver) {
+  saver->note_dropped();
+  store_.remove_observer(saver);
 }
 
 KeptCuts::Found KeptCuts::read(env::Disk& disk, const std::string& folder, std::uint64_t store_id,
@@ -317,7 +336,7 @@ void KeptCuts::take_over(const ship::proto::KeptCut& kept, undo::Layer layer,
                          Callback<Status> done) {
   const std::uint64_t number = kept.held().cut().name().number();
   auto drop = [this, number] {
-    if (const auto gone = savers_.extract(number)) store_.remove_observer(gone.mapped());
+    if (const auto gone = savers_.extract(number)) stop(gone.mapped());
   };
   drop();
   add(kept, std::move(layer), limit);
@@ -376,7 +395,7 @@ void KeptCuts::follow(const ship::KeptCuts& stored, const std::vector<wire::Part
         if (ship::find_kept(stored, entry.second->cut()) != nullptr) return false;
         if (entry.second->is_borrowed() && std::ranges::count(wanted, entry.first, number_of) > 0)
           return false;
-        store_.remove_observer(entry.second);
+        stop(entry.second);
         return true;
       }) > 0;
   if (std::exchange(has_leftovers_, false)) {

@@ -61,7 +61,8 @@ class KeptCuts {
   void describe(Lsn committed, bool is_elsewhere, admin::proto::Keeping& keeping) const;
 
   // These give work for the applier's worker, which lists or undoes all that was applied until it
-  // runs. It fails unless each of `cuts` is kept. They are newest first, and no volumes means all.
+  // runs. It fails unless each of `cuts` is still kept then. They are newest first, and no volumes
+  // means all.
   std::function<Result<undo::OlderContent>()> indexer(const std::vector<wire::Parting>& cuts,
                                                       std::uint64_t max_memory_bytes) const;
   // It may be repeated after a crash, and uses the kept cuts up.
@@ -74,6 +75,7 @@ class KeptCuts {
 
   Result<std::vector<Return>> find(const std::vector<wire::Parting>& cuts) const;
   void add(const ship::proto::KeptCut& kept, std::optional<undo::Layer> layer, Lsn from = {});
+  void stop(const std::shared_ptr<Saver>& saver);
   void watch();
 
   env::Env env_;

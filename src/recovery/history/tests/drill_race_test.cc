@@ -22,5 +22,27 @@ TEST(Drill, AgreesOnACutAgainIfAShardMovedOnBeforeItsOrderCame) {
   EXPECT_OK(rig.check(*drill));
 }
 
+// A host is left behind, so the drill takes the whole image, which the applier has long passed.
+TEST(Drill, ShowsOneCutOrIsRefusedIfALeftBehindHostReturnsAsItStarts) {
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    Rig rig(seed, simulator::Shape{.east_nodes = 3, .shards = 3, .mirrors = config::Mirrors::kOff});
+    ASSERT_OK(rig.start());
+    rig.machine("east-1").pause();
+    ASSERT_OK(rig.await("a host to be left behind",
+                        [&] { return rig.fresh_status("west").newest.has_value(); }));
+    for (const char* node : {"west-0", "west-1"}) rig.machine(node).timing().disk = 100ms;
+    rig.run_for(2s);
+    rig.world().after((seed - 1) * 20ms, [&] { rig.machine("east-1").resume(); });
+    const auto drill = rig.start_drill();
+    for (const char* node : {"west-0", "west-1"}) rig.machine(node).timing().disk = {};
+    if (drill) {
+      EXPECT_OK(rig.check(*drill));
+    } else {
+      EXPECT_THAT(drill.error().message, testing::HasSubstr("no longer keeps cut"));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::history
