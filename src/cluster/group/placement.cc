@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "group/racks.h"
 #include "wire/owners.h"
 
 namespace tidemark::group {
@@ -10,13 +11,15 @@ namespace {
 constexpr std::size_t kPeers = 2;
 
 // The local copy comes first, since it applies what it holds as a mirror. A third voter that a
-// roster names comes next, since the order of nodes may give one that is gone.
+// roster names comes next, since the order of nodes may give one that is gone. But one mirror is
+// enough for an answer, so that voter does not if it would be lost with the owner's rack.
 std::vector<std::string> neighbours_for(const config::Config& config, const config::Shard& shard,
                                         const std::string& owner, std::size_t most) {
   std::vector<std::string> nodes = config.neighbours_of(owner, most);
   if (config.source_copies == 1 || nodes.empty()) return nodes;
   const std::string copy = config.partner_of(shard, config.nodes.at(owner));
-  const std::string& third = config::seats_of(shard, config.nodes.at(owner).site).third;
+  std::string third = config::seats_of(shard, config.nodes.at(owner).site).third;
+  if (share_a_rack(config, owner, third)) third.clear();
   for (const std::string& first : {third, copy}) {
     if (first.empty() || first == owner) continue;
     if (std::erase(nodes, first) == 0) nodes.pop_back();

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "group/racks.h"
 #include "group/rebuilds.h"
 
 namespace tidemark::node {
@@ -58,8 +59,12 @@ void Healer::look() {
   auto is_missed = [this](const std::string& node) {
     return group::is_counted_on(config_, node_.record().epoch(), node);
   };
+  auto needs_a_voter = [this](const auto& shard) {
+    return group::has_misplaced_voter(config_, node_.record().epoch(), shard.second, site_);
+  };
   if (!group::keeps_two_copies(config_, node_.record(), site_) ||
-      std::ranges::none_of(unheard_nodes(), is_missed)) {
+      (std::ranges::none_of(unheard_nodes(), is_missed) &&
+       std::ranges::none_of(config_.shards, needs_a_voter))) {
     outage_since_.reset();
     return end_look({});
   }

@@ -5,6 +5,7 @@
 #include "base/rules.h"
 #include "group/marks.h"
 #include "group/placement.h"
+#include "group/racks.h"
 #include "group/rebuilds.h"
 
 namespace tidemark::node {
@@ -94,7 +95,11 @@ Result<Bytes> Lookout::sign(const group::Roster& draft) const {
 }
 
 Status Lookout::check_as_witness(const group::Roster& draft, const std::string& absent) const {
-  if (!has_given_up_on(absent) && rule_holds("rebuild-only-what-is-missed")) {
+  const config::Shard& shard = config_.shards.at(draft.shard());
+  const bool is_a_better_voter =
+      draft.joiner().empty() && group::copies_beside(config_, shard, draft.third()) <
+                                    group::copies_beside(config_, shard, absent);
+  if (!is_a_better_voter && !has_given_up_on(absent) && rule_holds("rebuild-only-what-is-missed")) {
     return fail("{} has not missed it for long enough", self_.name);
   }
   if (group::is_marked(book_.all(), absent, group::Mark::STOPPED) &&

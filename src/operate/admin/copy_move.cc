@@ -29,8 +29,9 @@ class Errand {
       TRY(exchange_rosters());
       const std::vector<CopyMove*> wave = next_wave(moves);
       if (wave.empty()) return {};
-      TRY(order(wave));
-      TRY(watch(wave, on_step));
+      const auto is_ordered = order(wave);
+      TRY(is_ordered);
+      if (*is_ordered) TRY(watch(wave, on_step));
     }
   }
 
@@ -45,7 +46,9 @@ class Errand {
       }
       undone.emplace_back(*roster).set_stage(Roster::UNDONE);
     }
-    TRY(swap_in(undone));
+    const auto is_undone = swap_in(undone);
+    TRY(is_undone);
+    if (!*is_undone) return fail("the move has ended meanwhile");
     for (CopyMove& move : moves) move.is_done = true;
     return {};
   }
@@ -100,7 +103,7 @@ class Errand {
     return wave;
   }
 
-  Status order(const std::vector<CopyMove*>& wave) {
+  Result<bool> order(const std::vector<CopyMove*>& wave) {
     const status::Answers answers = desk_.ask(site_);
     std::vector<Roster> orders;
     for (const CopyMove* move : wave) {
@@ -119,7 +122,7 @@ class Errand {
       roster.set_owner_number(wire::owner_number(epoch, move->shard));
       TRY(group::add_warrant(desk_.env().network, roster));
     }
-    if (orders.empty()) return {};
+    if (orders.empty()) return true;
     for (const auto& [node, answer] : desk_.ask(config_.other_site(site_)).nodes) {
       if (!answer.follows_rosters()) return fail("{} runs an earlier release: upgrade it", node);
     }
@@ -127,7 +130,8 @@ class Errand {
   }
 
   // All or none. etcd may hold a later roster than any node, after a run that was interrupted.
-  Status swap_in(const std::vector<Roster>& rosters) {
+  // False if none went in only because the nodes have just replaced a third voter.
+  Result<bool> swap_in(const std::vector<Roster>& rosters) {
     const auto rivals = std::make_shared<Rosters>();
     std::map<std::string, std::uint64_t> versions;
     for (const Roster& roster : rosters) {
@@ -160,7 +164,13 @@ class Errand {
     }
     group::raise_by_signed(desk_.env().network, known_, untold_);
     TRY(exchange_rosters());
-    if (rivals->all().empty()) return {};
+    if (rivals->all().empty()) return true;
+    auto is_a_known_change_of_voter = [&](const Roster& rival) {
+      return rival.joiner().empty() &&
+             config::seats_of(config_.shards.at(rival.shard()), site_).version >=
+                 group::version_of(rival);
+    };
+    if (std::ranges::all_of(rivals->all(), is_a_known_change_of_voter)) return false;
     return fail("another move of shard {} came first: run this again", rivals->all(0).shard());
   }
 

@@ -5,6 +5,7 @@
 #include "admin/copy_move.h"
 #include "config/quantity.h"
 #include "group/placement.h"
+#include "group/racks.h"
 
 namespace tidemark::admin {
 namespace {
@@ -78,7 +79,8 @@ Result<std::string> Placer::choose(const Party& party, const std::set<std::strin
                 *party.shards.begin(), config::format_size(party.room));
   }
   return std::ranges::min(fit, {}, [&](const std::string& node) {
-    return std::tuple(share_a_rack(config_, node, stayer), rank(node), value_in(held_, node));
+    return std::tuple(group::share_a_rack(config_, node, stayer), rank(node),
+                      value_in(held_, node));
   });
 }
 
@@ -87,12 +89,6 @@ void Placer::note_copy(const Party& party, const std::string& from, const std::s
   held_[from] -= party.bytes;
   held_[to] += party.bytes;
   if (free_.contains(to)) free_[to] -= std::min(free_[to], party.room);
-}
-
-bool share_a_rack(const config::Config& config, const std::string& a, const std::string& b) {
-  if (a.empty() || b.empty()) return false;
-  const std::string& rack = config.nodes.at(a).rack;
-  return !rack.empty() && rack == config.nodes.at(b).rack;
 }
 
 }  // namespace tidemark::admin

@@ -44,6 +44,4 @@ class Placer {
   std::map<std::string, std::uint64_t> free_;
 };
 
-bool share_a_rack(const config::Config& config, const std::string& a, const std::string& b);
-
 }  // namespace tidemark::admin

@@ -6,6 +6,7 @@
 #include "base/rules.h"
 #include "group/marks.h"
 #include "group/placement.h"
+#include "group/racks.h"
 #include "group/rebuilds.h"
 
 namespace tidemark::admin {
@@ -105,7 +106,7 @@ class Planner {
     auto rank = [&](const std::string& node) -> std::int64_t {
       const auto failed = facts_.failed_joiners.find(node);
       if (failed != facts_.failed_joiners.end()) return (Nanos::max() - failed->second).count();
-      const bool costs_a_voter = node == third || share_a_rack(config_, node, third);
+      const bool costs_a_voter = node == third || group::share_a_rack(config_, node, third);
       return (costs_a_voter ? 2 : 0) + (busy_.contains(node) ? 1 : 0);
     };
     auto joiner = placer_.choose(party, takers_, stayer, rank);
@@ -118,21 +119,36 @@ class Planner {
 
   void plan_voter(const Party& party, const config::Shard& shard) {
     const std::string third = group::third_voter_in(config_, epoch(), shard, facts_.site);
-    if (!is_away(third)) return;
+    if (!is_away(third)) return plan_better_voter(party, shard, third);
     Rebuild& rebuild = add(third, {shard.name}, party.members.front());
     rebuild.absence.set_is_only_a_voter(true);
     if (!is_due(rebuild, is_moving(shard.name) ? "a move of a copy has yet to end" : "")) return;
-    std::vector<std::string> nodes = config_.neighbours_of(rebuild.witness);
+    const auto successor = choose_voter(party, shard);
+    if (!successor) return rebuild.absence.set_obstacle("no other node could vote: add one");
+    rebuild.drafts.push_back(group::draft_rebuild(config_, epoch(), shard, third, *successor));
+  }
+
+  void plan_better_voter(const Party& party, const config::Shard& shard, const std::string& third) {
+    if (!group::has_misplaced_voter(config_, epoch(), shard, facts_.site)) return;
+    const auto successor = choose_voter(party, shard);
+    if (!successor || group::copies_beside(config_, shard, *successor) >=
+                          group::copies_beside(config_, shard, third)) {
+      return;
+    }
+    Rebuild& rebuild = add(third, {shard.name}, party.members.front());
+    rebuild.absence.set_is_only_a_voter(true);
+    rebuild.drafts.push_back(group::draft_rebuild(config_, epoch(), shard, third, *successor));
+  }
+
+  std::optional<std::string> choose_voter(const Party& party, const config::Shard& shard) const {
+    std::vector<std::string> nodes = config_.neighbours_of(party.members.front());
     std::erase_if(nodes, [&](const std::string& node) {
       return !takers_.contains(node) || std::ranges::count(party.members, node) > 0;
     });
-    if (nodes.empty()) return rebuild.absence.set_obstacle("no other node could vote: add one");
-    const std::string successor = std::ranges::min(nodes, {}, [&](const std::string& node) {
-      return std::ranges::count_if(party.members, [&](const std::string& member) {
-        return share_a_rack(config_, node, member);
-      });
+    if (nodes.empty()) return std::nullopt;
+    return std::ranges::min(nodes, {}, [&](const std::string& node) {
+      return group::copies_beside(config_, shard, node);
     });
-    rebuild.drafts.push_back(group::draft_rebuild(config_, epoch(), shard, third, successor));
   }
 
   const config::Config& config_;

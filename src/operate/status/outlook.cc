@@ -10,6 +10,7 @@
 #include "config/quantity.h"
 #include "group/rebuilds.h"
 #include "status/problem_code.h"
+#include "status/rack_risks.h"
 #include "status/versions.h"
 
 namespace tidemark::status {
@@ -308,6 +309,12 @@ Outlook assess(const config::Config& config, const std::string& site, Observatio
   assess_images(outlook);
   assess_history(config, outlook);
   assess_stall(config, outlook);
+  for (const SiteStatus* one : {&outlook.here, outlook.there ? &*outlook.there : nullptr}) {
+    if (one == nullptr || !answers(*one)) continue;
+    const Answers& said = *(one == &outlook.here ? outlook.seen.here : outlook.seen.there).answers;
+    std::ranges::copy(rack_risks_of(config, said.highest, one->site),
+                      std::back_inserter(outlook.here.problems));
+  }
   const bool is_source_there = outlook.here.role != wire::Role::kSource && outlook.there &&
                                answers(*outlook.there) &&
                                outlook.there->role == wire::Role::kSource;

@@ -7,6 +7,7 @@
 #include "group/rebuilds.h"
 #include "group/roster_book.h"
 #include "node/tests/handover_rig.h"
+#include "status/rack_risks.h"
 
 namespace tidemark::node {
 namespace {
@@ -357,6 +358,43 @@ TEST(Healing, TheJoinerHasRoomAndAnotherRackAndTakesAWholeDatabase) {
   for (const auto& [name, shard] : rig.config().shards) {
     EXPECT_THAT(rig.config().copies_of(shard, "west"), ElementsAre("west-0", "west-5"));
   }
+}
+
+// The rebuild names a third voter, and the move then brings the shard into that voter's rack.
+TEST(Healing, AShardOutlastsItsRackAfterARebuildAndAMove) {
+  Rig rig(with([](auto& shape) {
+    shape.east_nodes = 6;
+    shape.has_racks = true;
+  }));
+  ASSERT_OK(rig.start());
+  rig.machine("east-2").power_cut();
+  ASSERT_OK(rig.await_protection_without("east-2"));
+  rig.hosts().start("east-2");
+  rig.run_for(3s);
+  const std::string voter = rig.seats("east").third;
+  ASSERT_THAT(voter, testing::AnyOf("east-4", "east-5"));
+  const std::string beside = voter == "east-4" ? "east-5" : "east-4";
+
+  config::Config moved = rig.config();
+  moved.shards.at("s0").seats.at("east").members = {"east-0", beside};
+  EXPECT_THAT(group::peers_of(moved, moved.shards.at("s0"), beside), Not(Contains(voter)));
+  wire::SiteRecord record;
+  *record.mutable_epoch() = rig.oracle().epoch();
+  ASSERT_EQ(status::rack_risks_of(moved, record, "east").size(), 1);
+
+  admin::Desk desk = rig.desk();
+  auto plan = plan_move(desk, "east", {.names = {"s0"}, .to = beside});
+  ASSERT_OK(plan);
+  ASSERT_OK(carry_out(desk, *plan,
+                      {[](const auto&) {}, [](const auto&, const auto&) { return Status{}; }}));
+  ASSERT_OK(rig.await("a voter in the third rack", [&] {
+    return rig.seats("east").third != voter &&
+           status::rack_risks_of(rig.config(), record, "east").empty();
+  }));
+  rig.run_for(3s);
+  for (const std::string& node : {voter, beside}) rig.machine(node).power_cut();
+  EXPECT_OK(rig.await_serving("east-0"));
+  EXPECT_OK(rig.read_back("east"));
 }
 
 TEST(Healing, ADrainedNodeTakesNoCopyUntilThatIsUndone) {
