@@ -96,7 +96,7 @@ Status check_volumes(const config::Shard& shard, const config::Config& next,
   return {};
 }
 
-// Such a volume would be served blank.
+// Such a volume would be served blank. A copy that is coming or going cannot serve its file either.
 Status check_no_stray_path(const config::Config& running, const config::Config& next,
                            const config::Shard& shard, const std::string& owner) {
   for (const config::Volume& volume : shard.volumes) {
@@ -104,7 +104,12 @@ Status check_no_stray_path(const config::Config& running, const config::Config& 
       continue;
     for (const auto& [name, path] : volume.paths) {
       const auto node = next.nodes.find(name);
-      if (node == next.nodes.end() || next.has_copy_on(shard.name, node->second)) continue;
+      if (node == next.nodes.end()) continue;
+      if (config::seats_of(shard, next.nodes.at(owner).site).extra == name) {
+        return fail("volume {} has its file on {}, and shard {} is moving: let that end first",
+                    volume.name, name, shard.name);
+      }
+      if (next.has_copy_on(shard.name, node->second)) continue;
       return fail("volume {} has its file on {}, which has no copy of shard {}: put it on {}",
                   volume.name, name, shard.name, owner);
     }

@@ -1,5 +1,6 @@
 // A volume is added with its data on one of its shard's two source nodes, and the other serves.
 #include "node/tests/copies_rig.h"
+#include "node/tests/copy_moves.h"
 #include "status/orders.h"
 
 namespace tidemark::node {
@@ -82,6 +83,41 @@ TEST_F(Adoption, WaitsForTheShardIfThatIsHandedOverFirst) {
   ASSERT_OK(move_to("east-1"));
   group.start("east-0");
   expect_it_only_at_home();
+}
+
+TEST_F(Adoption, WaitsForTheShardAlsoOnceTheCopyHasLeftTheNodeWithTheFile) {
+  group.machine("east-0").kill();
+  adopt("archive", "east-0", mail);
+  ASSERT_OK(group.reload());
+  run_for(5s);
+  ASSERT_OK(move_to("east-1"));
+  ASSERT_OK(move_copy(group, "s0", "east-0", "east-2"));
+  group.start("east-0");
+  group.stop("east-1");
+  group.start("east-1");
+  run_for(10s);
+  EXPECT_FALSE(group.open("east", "archive"));
+  EXPECT_THAT(causes_of(group.look("east")), HasSubstr("tidemark move s0 --to east-0"));
+  ASSERT_OK(move_copy(group, "s0", "east-2", "east-0"));
+  ASSERT_OK(move_to("east-0"));
+  EXPECT_TRUE(read("east", "archive") == mail);
+}
+
+TEST_F(Adoption, IsRefusedOnTheNodeToWhichACopyIsMoving) {
+  ASSERT_OK(write("east", "s0.data", later));
+  group.machine("east-2").timing().disk = 500ms;
+  const config::Config config = seated_config(group, "east-0");
+  group::Rosters order;
+  group::Roster& roster = *order.add_all();
+  roster = group::next_roster(config, config.shards.at("s0"), "east");
+  roster.set_leaver("east-1");
+  roster.set_joiner("east-2");
+  roster.set_epoch(1);
+  ASSERT_OK(group::add_warrant(group.desk().env().network, roster));
+  group.host("east-0").keeper().rosters().learn(order);
+  run_for(200ms);
+  adopt("archive", "east-2", mail);
+  EXPECT_THAT(error_of(group.reload()), HasSubstr("shard s0 is moving"));
 }
 
 TEST_F(Adoption, WaitsForTheShardIfAMoveOvertakesTheReload) {

@@ -16,12 +16,12 @@ inline config::Config seated_config(Group& group, const std::string& node) {
   return config;
 }
 
-// In site west.
 inline Status move_copy(Group& group, const std::string& shard, const std::string& from,
                         const std::string& to) {
   const config::Config config = seated_config(group, to);
   admin::Desk desk(group.desk().env(), config, simulator::await_in(group.world), [](auto&) {});
-  auto plan = admin::plan_move(desk, "west", {.names = {shard}, .to = to, .from = from});
+  auto plan =
+      admin::plan_move(desk, config.nodes.at(to).site, {.names = {shard}, .to = to, .from = from});
   TRY(plan);
   return admin::carry_out(desk, *plan, {[](const std::string&) {}});
 }
