@@ -6,7 +6,7 @@ import shutil
 
 from config.test_certificates import ask
 from harness import Lab, wait_until
-from steps import edit, small_lab
+from steps import MAIL, edit, remove_table, small_lab
 
 
 def test_no_order_ends_a_locked_snapshot_early(lab):
@@ -62,6 +62,25 @@ def test_no_order_ends_a_locked_snapshot_early(lab):
     lab.start("west")
     lab.wait()
     lab.promote()
+    assert "locked until" in lab.tidemark("snapshot", "list", site="west").stdout
+
+
+def test_no_reload_removes_a_node_that_has_a_locked_snapshot(lab: Lab) -> None:
+    small_lab(lab, hosts=1, volume_size="4MiB", standby_nodes=3)
+    lab.connect("east", "db000.data").pwrite(MAIL, 0)
+    lab.wait_until_replicated()
+    lab.wait_until_on_every_copy()
+    lab.tidemark("snapshot", "create", "held", site="west", lock="1d")
+    text = lab.config.read_text()
+    lab.config.write_text(re.sub(r"west-(\d)", r"west-new\1", text))
+    refused = lab.tidemark("reload", site="east", yes=True, check=False)
+    assert refused.returncode == 1 and "`tidemark drain west-0` first" in refused.stderr
+
+    lab.config.write_text(text)
+    lab.tidemark("drain", "west-1", site="west", yes=True)
+    lab.stop("west-1")
+    remove_table(lab, "nodes.west-1")
+    wait_until(lambda: lab.tidemark("reload", site="east", yes=True), "the removal")
     assert "locked until" in lab.tidemark("snapshot", "list", site="west").stdout
 
 

@@ -1,5 +1,5 @@
-// Keeps a source from removing a volume that a locked snapshot needs. It goes by decrees, since a
-// command need not ask the site that has the snapshot.
+// Keeps a source from removing a volume or a standby node that a locked snapshot needs. It goes by
+// decrees, since a command need not ask the site that has the snapshot.
 #pragma once
 
 #include "access/decrees.h"
@@ -9,7 +9,8 @@ namespace tidemark::access {
 
 inline constexpr const char* kEveryDatabase = "*";
 
-Status check_keeps_locked_volumes(const Decrees& decrees, const config::Config& running,
-                                  const config::Config& next, Nanos wall);
+Status check_keeps_what_is_locked(const Decrees& decrees, const config::Config& running,
+                                  const config::Config& next, const std::string& standby,
+                                  Nanos wall);
 
 }  // namespace tidemark::access

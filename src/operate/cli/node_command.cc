@@ -141,8 +141,8 @@ Status run_node(const NodeOptions& options) {
   // A removal that another node has taken came before any lock, though this one hears of it after.
   auto check_locks = [&](const config::Config& next) -> Status {
     if (wire::role_of(host->node().record(), self.site) != wire::Role::kSource) return {};
-    return access::check_keeps_locked_volumes(keeper.decrees(), session.config(), next,
-                                              world.clock.wall());
+    return access::check_keeps_what_is_locked(keeper.decrees(), session.config(), next,
+                                              next.other_site(self.site), world.clock.wall());
   };
   std::unique_ptr<monitor::Watch> watch;
   auto before_change = [&] {
