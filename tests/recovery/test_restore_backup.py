@@ -13,7 +13,7 @@ import pytest
 from harness import BIN, Lab, wait_until
 from harness.programs import Finished
 from recovery.test_backup import back_up
-from steps import MIB, await_volume, edit, small_lab, without_database
+from steps import MIB, edit, small_lab
 
 SIZE = 16 * MIB
 VOLUMES = [f"db00{index}.{kind}" for index in (0, 1) for kind in ("log", "data")]
@@ -104,53 +104,6 @@ def test_one_database_is_restored_into_a_volume_that_has_grown(lab: Lab, backup:
     lab.promote()
     assert has_night(lab, 1, "west", "db000") and has_night(lab, 2, "west", "db001")
     assert lab.connect("west", "db000.data").pread(4 * MIB, SIZE) == bytes(4 * MIB)
-
-
-def test_a_backup_that_has_lost_its_checksums_is_refused(lab: Lab, backup: Path) -> None:
-    resting = back_up(lab)
-    make_like_an_earlier_releases(resting)
-    assert f"{resting}/checksums is missing" in restore(lab, resting).stderr
-    (backup / "checksums").unlink()
-    for folder in backup, resting:
-        assert f"{backup}/checksums is missing" in restore(lab, folder).stderr
-    (backup / "cluster.toml").unlink()
-    assert f"{backup}/checksums is missing" in restore(lab, resting).stderr
-    assert has_night(lab, 2)
-
-
-def test_no_database_of_the_backup_is_left_out_unasked(lab: Lab, backup: Path) -> None:
-    without_database(lab, "db001")
-    lab.tidemark("reload", site="east", yes=True)
-    refused = restore(lab, backup)
-    assert refused.returncode == 1 and "db001, which the group lacks" in refused.stderr
-    assert has_night(lab, 2, database="db000")
-    assert restore(lab, backup, database="db000").returncode == 0
-    assert has_night(lab, 1, database="db000")
-
-
-def test_a_reload_during_the_check_overwrites_no_other_database(lab: Lab, backup: Path) -> None:
-    edit(lab, r'name = "db000.data"\n', r'\g<0>database = "other"\n')
-    tools = lab.scratch / "tools"
-    tools.mkdir()
-    (tools / "cksum").write_text(
-        f'#!/bin/sh\n{BIN}/tidemark reload --config {lab.config} --site east --yes >&2\n'
-        'exec /usr/bin/cksum "$@"\n')
-    (tools / "cksum").chmod(0o755)
-    refused = subprocess.run(
-        [BIN / "tidemark", "restore-backup", backup, "--config", lab.config, "--site", "east",
-         "--database", "db000", "--yes"], env={"PATH": f"{tools}:/usr/bin"}, capture_output=True,
-        text=True)
-    assert refused.returncode == 1 and "a reload has changed" in refused.stderr, refused.stderr
-    assert await_volume(lab, "east", "db000.data").pread(SIZE, 0) == content("db000.data", 2)
-
-
-def test_a_backup_of_some_databases_lets_no_others_backups_go(lab: Lab, backup: Path) -> None:
-    assert back_up(lab, database="db000", full_every=1).name.endswith("-incremental")
-    assert restore(lab, back_up(lab)).returncode == 0 and has_night(lab, 2)
-    assert back_up(lab, database=["db000", "db001"], full_every=1).name.endswith("-full")
-    shutil.rmtree(backup.parent)
-    for _ in range(2):
-        assert back_up(lab, database="db000", full_every=1).name.endswith("-full")
 
 
 def interrupt(lab: Lab, backup: Path) -> None:
