@@ -56,10 +56,17 @@ bool awaits_its_data(const Copy& owner, const config::Volume& volume) {
 }
 
 std::string why_it_awaits_its_data(const Copy& owner, const std::string& volume) {
+  const std::string holder = far_holder(owner, *configured_as(owner.shard, volume));
+  if (holder != owner.other_copy()) {
+    return fmt::format(
+        "volume {} is not served, as its data may be on {}, which its shard has left: remove the "
+        "volume, and add it again once its file and its shard are on one node",
+        volume, holder);
+  }
   return fmt::format(
       "volume {0} is not served, as its data may be on {1}: run `tidemark move {2} --to {1}`. If "
       "that has none, remove the volume and add it again",
-      volume, far_holder(owner, *configured_as(owner.shard, volume)), owner.shard.name);
+      volume, holder, owner.shard.name);
 }
 
 // A first copy bars a handover.

@@ -97,9 +97,14 @@ TEST_F(Adoption, WaitsForTheShardAlsoOnceTheCopyHasLeftTheNodeWithTheFile) {
   group.start("east-1");
   run_for(10s);
   EXPECT_FALSE(group.open("east", "archive"));
-  EXPECT_THAT(causes_of(group.look("east")), HasSubstr("tidemark move s0 --to east-0"));
+  EXPECT_THAT(causes_of(group.look("east")), HasSubstr("may be on east-0"));
+  const config::Config with_it = group.file;
+  group.file.shards.at("s0").volumes.pop_back();
+  ASSERT_OK(group.reload({.may_remove = true}));
   ASSERT_OK(move_copy(group, "s0", "east-2", "east-0"));
   ASSERT_OK(move_to("east-0"));
+  group.file = with_it;
+  ASSERT_OK(group.reload());
   EXPECT_TRUE(read("east", "archive") == mail);
 }
 
