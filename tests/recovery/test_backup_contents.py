@@ -6,13 +6,18 @@ import subprocess
 from harness import BIN, Lab
 from recovery.test_backup import back_up
 from recovery.test_restore_backup import make_like_an_earlier_releases, restore
-from steps import BLOCK, MAIL, await_volume, small_lab, without_database
+from steps import BLOCK, MAIL, await_volume, edit, small_lab, without_database
 
 LATER = b"later".ljust(BLOCK)
 
 
 def test_a_backup_of_some_databases_lets_no_others_backups_go(lab: Lab) -> None:
-    small_lab(lab, hosts=1, databases=2, volume_size="1MiB")
+    small_lab(lab, hosts=1, databases=2, volume_size="1MiB", no_start=True)
+    without_database(lab, r"db\d+")
+    edit(lab, r"\[shards\.\w+\]\n",
+         r'\g<0>databases = ["db000", "db001"]\nlog_size = "1MiB"\ndata_size = "1MiB"\n')
+    lab.start("all")
+    lab.wait()
     nightly = back_up(lab)
     assert back_up(lab, database="db000", full_every=1).name.endswith("-incremental")
     assert back_up(lab, database=["db000", "db001"], full_every=1).name.endswith("-full")
