@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "history/tests/rig.h"
 #include "undo/protocol.h"
 #include "wire/pack.h"
