@@ -134,8 +134,8 @@ def test_a_revocation_outlasts_an_outage_empty_disks_and_an_empty_etcd(lab):
     wait_until(lambda: "is the source" in lab.log("watch"), "a first status")
     lab.link("down")
     lab.stop("west")
-    said = lab.tidemark("certs", "revoke", "leaver", site="east")
-    assert "is not stored on west-0" in said.stderr
+    said = lab.tidemark("certs", "revoke", "leaver", site="east", check=False)
+    assert said.returncode == 1 and "is not stored on west-0" in said.stderr
     wait_until(lambda: "is revoked" in lab.log("watch"), "its open channels to be closed")
     watch.kill()
 
@@ -160,7 +160,9 @@ def test_a_move_by_a_key_that_is_then_revoked_reaches_a_node_that_was_away(lab):
     lab.stop("west-0")
     line = "drain west-0 --site west --yes"
     with_key(leaver, line, check=True)
-    lab.tidemark("certs", "revoke", "leaver", site="west")
+    said = lab.tidemark("certs", "revoke", "leaver", site="west", check=False)
+    assert said.returncode == 1 and "is not stored on west-0" in said.stderr
+    assert refuses(leaver, "west")
     lab.start("west-0")
     wait_until(lambda: not list(lab.dir.glob("data/west-0/shards/**/volumes")), "the deletion")
     wait_until(lambda: with_key(viewer, "status --check --max-lag 1h --site west").stdout

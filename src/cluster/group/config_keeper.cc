@@ -57,17 +57,19 @@ Status ConfigKeeper::start() {
     return {};
   }
   if (seat_.config.replicate && !callers_) listen();
+  auto removal = load_edition(env_.disk, removal_folder());
+  if (!removal && removal.error().code != ENOENT) {
+    note(fail("cannot tell whether it was removed: {}", removal.error().message));
+    timer_->set(kReadInterval);
+    return {};
+  }
   if (stored && rule_holds("restart-on-the-stored-config")) {
     auto document = open(*stored);
     TRY(document);
     if (!document->config.nodes.contains(seat_.node)) {
       return fail("{} is another node's folder", seat_.self().data_dir);
     }
-    auto removal = load_edition(env_.disk, removal_folder());
-    if (!removal && removal.error().code != ENOENT) {
-      note(fail("cannot tell whether it was removed: {}", removal.error().message));
-      timer_->set(kReadInterval);
-    } else if (removal && is_later(*removal, *stored)) {
+    if (removal && is_later(*removal, *stored)) {
       search_.emplace(env_, seat_, follower_, begin_on, Search::Stored{std::move(*removal)});
     } else if (auto missing = follower_.missing_files(document->config); !missing.empty()) {
       search_.emplace(env_, seat_, follower_, begin_on,
@@ -89,7 +91,7 @@ Status ConfigKeeper::start() {
   if (is_damaged) env_.log.warn("{}", stored.error().message);
   TRY(seat_.file);
   // It may have stopped before it stored the group's first config.
-  if (auto removal = load_edition(env_.disk, removal_folder()); removal && !stored && !is_damaged) {
+  if (removal && !stored && !is_damaged) {
     search_.emplace(env_, seat_, follower_, begin_on, Search::Stored{std::move(*removal)});
   } else if (stored || may_start_on_its_file(env_.disk, seat_, follower_)) {
     begin(draft_of(*seat_.file));

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Nanos kSpreadDelay = 100ms;    // A command calls many nodes, and each of them many times.
 constexpr Nanos kLongestDoubt = 2500ms;  // `status` waits 3 s for a node that has taken its call.
+constexpr Nanos kExpiryInterval = 1s;
 
 bool has_content(const proto::Gossip& gossip) {
   return gossip.has_summary() || !gossip.decrees().empty() || !gossip.entries().empty();
@@ -29,7 +30,9 @@ Keeper::Keeper(env::Env env, const config::Config& config, const config::Node& s
                 },
                 [this](wire::CallerId caller) { gossips_.erase(caller); }}),
       spread_timer_(env.loop.timer([this] { spread(); })),
-      doubt_timer_(env.loop.timer([this] { gate_.set_unsure(false); })) {
+      doubt_timer_(env.loop.timer([this] { gate_.set_unsure(false); })),
+      expiry_timer_(env.loop.timer([this] { shut_out_expired(); })) {
+  shut_out_expired();
   for (const auto& [name, decree] : decrees_.all()) {
     if (decree.kind() == proto::Decree::REVOCATION) gate_.revoke(decree.name(), decree.unix_ms());
   }
@@ -97,6 +100,9 @@ void Keeper::on_request(wire::CallerId caller, const proto::Request& request) {
     reply.set_refusal("only an operator's certificate may give orders");
   } else if (request.has_since_unix_ms()) {
     list(request.since_unix_ms(), reply);
+  } else if (request.has_key()) {
+    reply.set_unix_ms(env_.clock.wall() / 1ms);
+    reply.set_born_unix_ms(gate_.latest_birth_of(request.key()));
   } else {
     for (const auto& [name, decree] : decrees_.all()) {
       (*reply.add_decrees() = decree).clear_warrant();
@@ -179,6 +185,11 @@ proto::Gossip Keeper::summary(bool wants_theirs) const {
   has.set_first_day(log_.first_day());
   for (const auto& [number, day] : log_.days()) (*has.mutable_days())[number] = day.hash;
   return gossip;
+}
+
+void Keeper::shut_out_expired() {
+  gate_.shut_out_expired(env_.clock.wall() / 1ms);
+  expiry_timer_->set(kExpiryInterval);
 }
 
 void Keeper::note_news() {

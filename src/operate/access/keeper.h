@@ -36,6 +36,7 @@ class Keeper {
   proto::Gossip answer(const proto::Gossip& theirs, const std::string& from);
   proto::Gossip summary(bool wants_theirs) const;
   void post_revocation_of(const std::string& name);
+  void shut_out_expired();
   void note_news();
   void spread();
   void note_asked(std::size_t neighbour);
@@ -55,6 +56,7 @@ class Keeper {
   std::set<std::size_t> asked_;  // Those of them that have answered, or found nobody.
   std::unique_ptr<env::Timer> spread_timer_;
   std::unique_ptr<env::Timer> doubt_timer_;
+  std::unique_ptr<env::Timer> expiry_timer_;
 };
 
 }  // namespace tidemark::access

@@ -9,6 +9,9 @@
 
 namespace tidemark::access {
 
+// Tries once. `etcd` must outlive the call.
+void post_notice(env::Etcd& etcd, const proto::Decree& revocation, Callback<Status> done);
+
 class NoticeBoard {
  public:
   explicit NoticeBoard(env::Etcd& etcd) : etcd_(etcd) {}

@@ -1,10 +1,16 @@
+#include <ranges>
+
+#include "access/notice_board.h"
+#include "access/revocation_date.h"
 #include "cli/command.h"
 #include "cli/decree.h"
 #include "cli/output.h"
+#include "config/quantity.h"
 #include "pki/issue.h"
 #include "pki/named_key.h"
 #include "setup/bundles.h"
 #include "setup/etcd_settings.h"
+#include "wire/etcd_stall.h"
 
 namespace tidemark::cli {
 namespace {
@@ -79,6 +85,28 @@ Status check_revocable(const Session& session, const Invocation& invocation,
   return {};
 }
 
+access::RevocationDate choose_date(Session& session, const std::string& name) {
+  access::proto::Request request;
+  request.set_key(name);
+  const auto nodes = std::views::keys(session.config().nodes);
+  const Nanos wall = session.env().clock.wall();  // A wait for silent nodes must not count as skew.
+  return access::date_revocation(wall, canvass(session, {nodes.begin(), nodes.end()}, request));
+}
+
+// No node speaks to a revoked one, so it can only hear of that from its etcd.
+Status tell_etcd(Session& session, const access::proto::Decree& decree) {
+  env::Etcd& etcd = session.etcd_of(session.config().nodes.at(decree.name()).site);
+  const Status posted = session.await<Status>([&](auto done) {
+    wire::read_through_stall<void>(std::bind_front(access::post_notice, std::ref(etcd), decree),
+                                   done);
+  });
+  if (posted) return {};
+  return fail(
+      "{} may run on, since neither it nor its etcd has confirmed this ({}): switch it off, or run "
+      "this again",
+      decree.name(), posted.error().message);
+}
+
 Status revoke(const Invocation& invocation, const std::string& name) {
   const auto opened = Session::open(invocation);
   TRY(opened);
@@ -88,10 +116,24 @@ Status revoke(const Invocation& invocation, const std::string& name) {
   access::proto::Decree decree;
   decree.set_kind(access::proto::Decree::REVOCATION);
   decree.set_name(name);
-  decree.set_unix_ms(session.env().clock.wall() / 1ms);
+  const access::RevocationDate date = choose_date(session, name);
+  decree.set_unix_ms(date.unix_ms);
   const bool is_node = session.config().nodes.contains(name);
   const auto answers = proclaim(session, decree, is_node ? name : "");
   TRY(answers);
+  if (is_node && !answers->replies.contains(name)) TRY(tell_etcd(session, decree));
+  if (!answers->problems.empty()) {
+    return fail(
+        "the other nodes refuse that key, but those may still admit it: run this again once they "
+        "answer");
+  }
+  if (date.is_too_far_ahead) {
+    return fail(
+        "this machine's clock is {0} ahead of the nodes', so a key that it has issued in the last "
+        "{0} and that no node has seen is not revoked: set the clock, and run this again in {0}",
+        config::format_duration(date.ahead));
+  }
+  session.sleep(date.ahead);
   fmt::print("Every key that was made for {} until now is revoked.\n", name);
   if (is_node) {
     fmt::print(

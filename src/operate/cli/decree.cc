@@ -16,16 +16,17 @@ access::Canvass::Answers canvass(Session& session, const std::vector<std::string
   });
 }
 
-Result<access::Canvass::Answers> proclaim(Session& session, access::proto::Decree decree,
+Result<access::Canvass::Answers> proclaim(Session& session, access::proto::Decree& decree,
                                           const std::string& first) {
   TRY(access::sign(session.env().network, decree));
   access::proto::Request request;
-  *request.mutable_decree() = std::move(decree);
+  *request.mutable_decree() = decree;
   std::vector<std::string> all;
   std::ranges::remove_copy(std::views::keys(session.config().nodes), std::back_inserter(all),
                            first);
-  if (!first.empty()) canvass(session, {first}, request);
+  auto of_first = first.empty() ? access::Canvass::Answers{} : canvass(session, {first}, request);
   auto answers = canvass(session, all, request);
+  answers.replies.merge(of_first.replies);
   const auto others = std::views::keys(answers.problems);
   const std::vector<std::string> silent(others.begin(), others.end());
   report()["silent_nodes"] = silent;

@@ -115,7 +115,7 @@ void Connection::meet_peer() {
 Status Connection::check_peer() {
   const auto subject = tls_->peer();
   TRY(subject);
-  const auto& [group, name, role, hosts, born] = *subject;
+  const auto& [group, name, role, hosts, born, ends] = *subject;
   if (group != transport_.group) {
     return fail("the certificate of '{}' is for group '{}', not '{}'", name, group,
                 transport_.group);

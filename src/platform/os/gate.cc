@@ -37,6 +37,20 @@ void Gate::revoke(const std::string& name, std::int64_t unix_ms) {
   }
 }
 
+void Gate::shut_out_expired(std::int64_t now_unix_ms) {
+  for (const auto& given : passes_) {
+    const auto pass = given.lock();
+    if (pass && pass->key.role != pki::Role::kNode && pass->key.ends_unix_ms < now_unix_ms) {
+      shutdown(pass->socket, SHUT_RDWR);
+    }
+  }
+}
+
+std::int64_t Gate::latest_birth_of(const std::string& name) const {
+  const auto found = latest_births_.find(name);
+  return found == latest_births_.end() ? 0 : found->second;
+}
+
 void Gate::set_unsure(bool is_unsure) {
   is_unsure_ = is_unsure;
   for (Callback<>& then : std::exchange(waiting_, {})) when_sure(std::move(then));
@@ -66,6 +80,7 @@ Result<std::shared_ptr<Gate::Pass>> Gate::let_in(const pki::Subject& key, int so
     passes_.remove_if([](const auto& pass) { return pass.expired(); });
     tidy_at_ = 2 * passes_.size() + 1;
   }
+  latest_births_[key.name] = std::max(latest_birth_of(key.name), key.born_unix_ms);
   auto pass = std::make_shared<Pass>(key, socket);
   passes_.push_back(pass);
   return pass;

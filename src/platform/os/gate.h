@@ -29,7 +29,7 @@ class Gate {
     std::string refusal;  // Empty if it was let in.
     bool is_for_nbd = false;
   };
-  // While it lasts, a revocation of its key shuts the socket down.
+  // While it lasts, the revocation or the end of its key shuts the socket down.
   struct Pass {
     pki::Subject key;
     int socket = -1;
@@ -37,6 +37,11 @@ class Gate {
 
   // Covers each key of that name that was made by then.
   void revoke(const std::string& name, std::int64_t unix_ms);
+  // TLS checks a certificate's end only in the handshake. A node's connections are spared, so that
+  // a missed renewal stops no mail.
+  void shut_out_expired(std::int64_t now_unix_ms);
+  // Of the keys of that name that this process has let in. Zero if there was none.
+  std::int64_t latest_birth_of(const std::string& name) const;
   // Keeps named keys out, while this process may have missed a revocation.
   void set_unsure(bool is_unsure);
   // Whether let_in() would refuse it only for that doubt. Its caller is then kept waiting.
@@ -58,6 +63,7 @@ class Gate {
 
  private:
   std::map<std::string, std::int64_t> revoked_;
+  std::map<std::string, std::int64_t> latest_births_;
   bool is_unsure_ = false;
   std::vector<Callback<>> waiting_;  // The doubt lasts seconds, and each has cost a handshake.
   std::list<std::weak_ptr<Pass>> passes_;

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <charconv>
+#include <ctime>
 #include <utility>
 
 namespace tidemark::pki {
@@ -34,6 +35,11 @@ Result<Subject> read_subject(const X509& certificate) {
   }
   const std::string born = field(certificate, NID_serialNumber);
   std::from_chars(born.data(), born.data() + born.size(), subject.born_unix_ms);
+  std::tm end{};
+  if (ASN1_TIME_to_tm(X509_get0_notAfter(&certificate), &end) != 1) {
+    return fail("the certificate's end cannot be read");
+  }
+  subject.ends_unix_ms = std::int64_t{timegm(&end)} * 1000;
   for (const Role role :
        {Role::kNode, Role::kOperator, Role::kEtcd, Role::kBackup, Role::kViewer}) {
     subject.role = role;

@@ -22,6 +22,7 @@ struct Subject {
   std::vector<std::string> hosts;  // IP addresses or DNS names, for clients that check them.
   // When its key was made, which a renewal keeps. Zero for a key that `certs issue` did not make.
   std::int64_t born_unix_ms = 0;
+  std::int64_t ends_unix_ms = INT64_MAX;  // As read from its certificate.
 };
 
 // Leaves `hosts` empty. Verifies nothing.

@@ -106,6 +106,11 @@ TEST_F(RemovedNode, RemembersThatThoughItNeverStoredAConfig) {
   group_->world.network().isolate("east-3");
   boot();
   EXPECT_FALSE(comes_to_serve());
+  fake::DiskFaults& faults = group_->machine("east-3").disk().faults();
+  faults.read_errors_in = "/removed/";
+  faults.unreadable_offset = 0;
+  boot();
+  EXPECT_FALSE(comes_to_serve());
 }
 
 // hear-of-the-config-first

@@ -1,11 +1,14 @@
 #include "access/keeper.h"
 
 #include <gtest/gtest.h>
+#include <sys/socket.h>
 
 #include "access/canvass.h"
 #include "access/etcd_desk.h"
 #include "access/relayed_etcd.h"
+#include "access/revocation_date.h"
 #include "fake/world.h"
+#include "os/descriptor.h"
 
 namespace tidemark::access {
 namespace {
@@ -86,6 +89,56 @@ TEST_P(Group, AlsoFromAnEtcdThatWasDownAtFirst) {
   members_.at("east-1").gate.note(
       {{.name = "east-0", .role = pki::Role::kNode}, "192.0.2.1", {}, "revoked"});
   EXPECT_TRUE(world_.run_until([&] { return do_all_refuse("east-0"); }, 30s));
+}
+
+TEST_P(Group, ARevocationIsDatedByTheNodesClocksAndByTheKeysThatTheyHaveSeen) {
+  auto date_by = [&](Nanos wall) {
+    proto::Request request;
+    request.set_key("bob");
+    std::optional<Canvass::Answers> answers;
+    const Canvass canvass(alice_.env().loop, alice_.env().network, config_.nodes_of("east"),
+                          request, {}, [&](Canvass::Answers given) { answers = std::move(given); });
+    world_.run_until([&] { return answers.has_value(); }, 2min);
+    return date_revocation(wall, answers.value_or(Canvass::Answers()));
+  };
+  std::vector<Nanos> clocks;
+  for (const std::string& node : config_.nodes_of("east")) {
+    clocks.push_back(world_.machine(node).env().clock.wall());
+  }
+  std::ranges::sort(clocks);
+  const Nanos now = clocks[2];
+  EXPECT_GE(date_by(now - 2min).unix_ms, now / 1ms);
+  EXPECT_EQ(date_by(now + 5s).unix_ms, (now + 5s) / 1ms);
+  const RevocationDate early = date_by(now + 2min);
+  EXPECT_TRUE(early.is_too_far_ahead);
+  EXPECT_LT(early.unix_ms, (now + 5s) / 1ms);
+
+  const std::int64_t birth = (now + 1h) / 1ms;
+  world_.run_for(3s);
+  ASSERT_TRUE(members_.at("east-4").gate.let_in(
+      {.name = "bob", .role = pki::Role::kOperator, .born_unix_ms = birth}, -1));
+  EXPECT_EQ(date_by(now).unix_ms, birth);
+}
+
+TEST_P(Group, AKeysConnectionEndsWithItsCertificateButANodesDoesNot) {
+  for (const pki::Role role : {pki::Role::kOperator, pki::Role::kNode}) {
+    std::array<int, 2> pair{};
+    ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, pair.data()), 0);
+    const os::Descriptor near(pair[0]);
+    const os::Descriptor far(pair[1]);
+    auto is_open = [&] {
+      char byte = 0;
+      return recv(far.get(), &byte, 1, 0) != 0;
+    };
+    const Nanos end = world_.machine("east-0").env().clock.wall() + 10s;
+    const auto pass = members_.at("east-0").gate.let_in(
+        {.name = "bob", .role = role, .ends_unix_ms = end / 1ms}, near.get());
+    ASSERT_TRUE(pass);
+    world_.run_for(9s);
+    EXPECT_TRUE(is_open());
+    world_.run_for(3s);
+    EXPECT_EQ(is_open(), role == pki::Role::kNode);
+  }
 }
 
 TEST_P(Group, ANodeCannotRevoke) {
