@@ -184,11 +184,11 @@ class KeptCuts::Saver final : public store::ApplyObserver {
   void set_has_marks(bool has_marks) { has_marks_ = has_marks; }
   void set_volumes(const VolumeIds& volumes) { volumes_ = std::make_shared<VolumeIds>(volumes); }
   void note_dropped() { is_dropped_ = true; }
-  // Whether the applier still saves the old content of all of these.
-  bool still_saves(const VolumeIds& wanted) const {
+  // Whether the applier still saves the old content of all of these, or of every volume.
+  bool still_saves(const VolumeIds& wanted, bool wants_all) const {
     const auto saved = volumes_.load();
     if (is_dropped_) return false;
-    return saved->empty() || (!wanted.empty() && std::ranges::includes(*saved, wanted));
+    return saved->empty() || (!wants_all && std::ranges::includes(*saved, wanted));
   }
   std::uint64_t trimmed_bytes() const { return trimmed_bytes_; }
   void describe(Nanos now, bool is_elsewhere, admin::proto::Keeping& keeping) const {
@@ -253,13 +253,15 @@ class KeptCuts::Saver final : public store::ApplyObserver {
 struct KeptCuts::Return {
   std::shared_ptr<Saver> saver;
   VolumeIds volumes;
+  VolumeIds own_volumes;  // Those of them that this shard has.
 
   // Oldest first, from returns that are newest first. A commit may have ended a cut since the job
   // was given. The applier has then gone on without saving, and the layer would give a mix.
   static Result<undo::LayerFiles> files_of(const std::vector<Return>& returns) {
     undo::LayerFiles files;
-    for (const auto& [saver, volumes] : returns) {
-      if (!saver->still_saves(volumes) && rule_holds("only-a-kept-cut-is-gone-back-to")) {
+    for (const auto& [saver, volumes, own_volumes] : returns) {
+      if (!saver->still_saves(own_volumes, volumes.empty()) &&
+          rule_holds("only-a-kept-cut-is-gone-back-to")) {
         return fail("it no longer keeps cut {}, as later commits have replaced it",
                     saver->cut().number());
       }
@@ -445,7 +447,10 @@ Result<std::vector<KeptCuts::Return>> KeptCuts::find(const std::vector<wire::Par
         wire::cut_of(saver->second->cut()) != wire::cut_of(wanted.cut())) {
       return fail("it has not kept cut {}", wanted.cut().number());
     }
-    returns.push_back({saver->second, wanted.volumes()});
+    Return& one = returns.emplace_back(saver->second, wanted.volumes());
+    for (const std::uint32_t volume : wanted.volumes()) {
+      if (store_.volume_size(VolumeId{volume})) one.own_volumes.Add(volume);
+    }
   }
   return returns;
 }
@@ -476,7 +481,7 @@ std::function<Status(store::Image&)> KeptCuts::rollback(const std::vector<WayBac
     TRY(files);
     // All the old content is checked before any of the new is lost.
     TRY(replay_backwards(disk, *files, [](const Extent&, ByteView) { return Status{}; }));
-    for (const auto& [saver, volumes] : *returns) TRY(saver->go_back(volumes, image, set_aside));
+    for (const Return& one : *returns) TRY(one.saver->go_back(one.volumes, image, set_aside));
     TRY(set_aside(image, to_blank));
     for (const Extent& extent : to_blank) TRY(image.mend(extent, {}));
     return {};

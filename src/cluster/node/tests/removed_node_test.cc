@@ -108,7 +108,7 @@ TEST_F(RemovedNode, RemembersThatThoughItNeverStoredAConfig) {
   EXPECT_FALSE(comes_to_serve());
   fake::DiskFaults& faults = group_->machine("east-3").disk().faults();
   faults.read_errors_in = "/removed/";
-  faults.unreadable_offset = 0;
+  faults.read_error_chance = 1;
   boot();
   EXPECT_FALSE(comes_to_serve());
 }
