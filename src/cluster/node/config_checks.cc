@@ -12,6 +12,7 @@
 #include "node/found_data.h"
 #include "node/shard_disk.h"
 #include "node/stored_shards.h"
+#include "store/sum_tree.h"
 #include "undo/protocol.h"
 #include "wire/members.h"
 #include "wire/owners.h"
@@ -117,6 +118,17 @@ Status check_no_stray_path(const config::Config& running, const config::Config& 
   return {};
 }
 
+// XFS would take such a file, but no store could open it, and a volume never shrinks again.
+Status check_none_is_too_large(const config::Config& running, const config::Shard& shard) {
+  constexpr std::uint64_t kMostBytes = store::kMostBlocks * store::kBlockBytes;
+  for (const config::Volume& volume : shard.volumes) {
+    const config::Volume* old = find_volume(running, shard.name, volume.name);
+    if (volume.size <= kMostBytes || (old != nullptr && old->size == volume.size)) continue;
+    return fail("volume {} cannot be larger than {} TiB", volume.name, kMostBytes / kTiB);
+  }
+  return {};
+}
+
 Status make_room_in(env::Disk& disk, const std::string& path, std::uint64_t size, bool is_adopted,
                     bool is_dry_run) {
   if (!is_dry_run) TRY(disk.make_folders(std::filesystem::path(path).parent_path()));
@@ -206,6 +218,7 @@ Status check_harmless(const config::Config& running, const config::Config& next,
   };
   for (const auto& [name, shard] : next.shards) {
     const std::string& owner = owner_in(next, name);
+    if (!is_accepted) TRY(check_none_is_too_large(running, shard));
     if (!is_accepted && role == wire::Role::kSource)
       TRY(check_no_stray_path(running, next, shard, owner));
     if (is_accepted || running.shards.contains(name)) continue;

@@ -504,6 +504,8 @@ TEST_P(Reload, ABadFileChangesNothing) {
   };
   volumes("s1")[1].size /= 2;
   EXPECT_THAT(refusal(), HasSubstr("cannot shrink"));
+  volumes("s1")[1].size = 257 * kTiB;
+  EXPECT_THAT(refusal(), HasSubstr("larger than 256 TiB"));
   group.file.shards.at("s1").home["east"] = "east-0";
   EXPECT_THAT(refusal(), HasSubstr("has its data on east-1"));
   group.file.nodes.at("west-1").data_dir = "/other";
