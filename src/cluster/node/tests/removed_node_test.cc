@@ -111,6 +111,8 @@ TEST_F(RemovedNode, RemembersThatThoughItNeverStoredAConfig) {
   faults.read_error_chance = 1;
   boot();
   EXPECT_FALSE(comes_to_serve());
+  EXPECT_THAT(group_->host("east-3").keeper().problem(),
+              testing::HasSubstr("whether it was removed"));
 }
 
 // hear-of-the-config-first
