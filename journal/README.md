@@ -169,12 +169,14 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A shard that a reload added waited for all three of its voters](bugs/added-shard-awaits-all-voters.md)
 - [An added volume barred a rollback to before it (N106)](bugs/added-volume-bars-a-rollback.md)
 - [L17: an adopted disk with 4 KiB sectors was mapped with 512](bugs/adopted-sector-size.md)
+- [An adopted volume was served as zeroes after a move or a rebuild (N276)](bugs/adopted-volume-is-blank-after-a-move.md)
 - [An adopted volume that was added to a moved shard was served as zeroes](bugs/adopted-volume-of-a-moved-shard.md)
 - [`RequestsFail` missed the errors of a volume's first client](bugs/alert-misses-a-first-client.md)
 - [An attach overtook the backlog, and half a restore could be attached](bugs/attach-outruns-the-repair.md)
 - [A shard that waits for a dead standby node blocks `rejoin` for every database](bugs/awaited-dead-node-blocks-rejoin.md)
 - [A backup hung on a silent host, and a long chain could not be opened](bugs/backup-hangs-or-outgrows-its-chain.md)
 - [A backup exited 0 after its disk had failed a write (N2)](bugs/backup-hides-a-failed-write.md)
+- [A backup of one database was called full (N278)](bugs/backup-of-some-databases-is-called-full.md)
 - [N147: the manual's restore of a backup exited 0 with a mix](bugs/backup-restores-a-mix.md)
 - [The backup's timer failed after a switchover, and skipped a night each spring](bugs/backups-timer.md)
 - [A faulty standby could abort a source node](bugs/bad-ack-aborted-the-source.md)
@@ -183,6 +185,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A disk that was only busy passed for one that hangs](bugs/busy-volumes-passed-for-a-hung-disk.md)
 - [A carry-back overwrote the promoted site's older image in place](bugs/c01-carry-back-in-place.md)
 - [A deposed site was asked for what it never had (C5, C6, C7)](bugs/c05-group-changed-while-deposed.md)
+- [A source node died of a use after free when it dropped a mirror (N281, probably N206)](bugs/callback-outlives-a-lane.md)
 - [Under a cap, two writes stop the recovery point (N75)](bugs/cap-starves-a-quiet-shard.md)
 - [`rejoin` did not find a shard that serves outside the cuts (K71)](bugs/carry-back-misses-an-outsider.md)
 - [`attach` called a carry-back of 0.2.0 "half rolled back" (N107)](bugs/carry-back-of-0.2.0-called-a-rollback.md)
@@ -207,6 +210,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The standby forgot that it had committed a detached shard (K14, K15)](bugs/detached-shards-cut-forgotten.md)
 - [Points and snapshots that `promote --at` had discarded came back](bugs/discarded-points-come-back.md)
 - [A dispute that 0.2.0 found clears while the copies differ (N94)](bugs/dispute-from-before-the-upgrade.md)
+- [A drill mixed two moments when a left-behind host returned (N270)](bugs/drill-of-a-cut-that-is-no-longer-kept.md)
 - [U1 and U5: `unmap` hung on a frozen node, and signals cost a device its connection](bugs/driver-waits-for-room.md)
 - [E1: a node's key could begin an epoch](bugs/e01-a-nodes-key-began-an-epoch.md)
 - [E2: a seeded standby shows mail to every local user](bugs/e02-seeded-copy-readable.md)
@@ -450,10 +454,12 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A reload beside a switchover left writes stopped, and hung (N127)](bugs/reload-beside-a-switchover.md)
 - [A reload of the history's settings discards a drill's writes](bugs/reload-ends-a-drill.md)
 - [Commands gave up on an etcd that stalled](bugs/reload-gives-up-on-etcd.md)
+- [A reload that grew a volume past 256 TiB stopped its shard in both sites (N338)](bugs/reload-grows-a-volume-too-far.md)
 - [A reload stranded a shard, or gave things up unasked (N37, N42, N48, N66)](bugs/reload-judged-by-the-homes.md)
 - [A reload could leave one standby copy out of step for a moment](bugs/reload-leaves-a-copy-behind.md)
 - [A reload gave up the second copy that had the only image](bugs/reload-moves-the-only-copy.md)
 - [A reload raced the group's first config](bugs/reload-races-the-first-config.md)
+- [One reload removed a locked snapshot's last copies (N274)](bugs/reload-removes-a-locked-snapshot.md)
 - [`reload` returned while the volume that it had added was still refused](bugs/reload-returns-before-a-volume-serves.md)
 - [`reload` returned just before the standby's copies were opened again](bugs/reload-returns-before-the-standby.md)
 - [A promoted site could not remove an idle shard (N137)](bugs/removal-at-a-promoted-site-stalls.md)
@@ -483,8 +489,10 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [`restore` hung on a local copy that had restarted, or whose disk hung](bugs/restore-hangs-on-a-local-copy.md)
 - [`restore` went by a rolled-back site's old config](bugs/restore-on-an-old-config.md)
 - [`restore` served an image that was a whole epoch old](bugs/restore-takes-a-copy-that-slept.md)
+- [`restore-backup` exited with 0 after restoring damage, or leaving a database out (N279, and part of N285)](bugs/restore-trusts-a-backup-too-far.md)
 - [`restore` waited for as long as another shard's backlog fell, though no cut could come](bugs/restore-waits-for-a-stand-in-that-cannot-ship.md)
 - [A restored heir served under the old owner's export names](bugs/restored-heir-has-the-old-owners-names.md)
+- [A key that was revoked, or had expired, went on writing (N283, N202, U16)](bugs/revocation-missed-a-key.md)
 - [N202: a revoked node that its peers cut off first never heard of it](bugs/revoked-node-never-hears.md)
 - [After a failback, a rollback could neither finish nor be undone (N120)](bugs/rollback-after-a-failback.md)
 - [A rollback blocked another host's restore, and a reload left it with no way on](bugs/rollback-meets-restore-and-reload.md)
@@ -587,10 +595,12 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [U8: shared blocks, too little to free, and devices of other sizes](bugs/u08-space-and-sizes.md)
 - [U9: databases that were down only warned, and four smaller faults](bugs/u09-databases-down-only-warn.md)
 - [One unreadable sector in a log that was not needed kept a shard down](bugs/unreadable-log-keeps-a-shard-down.md)
+- [A removed host could serve if it could not read its removal (part of N285)](bugs/unreadable-removal-passed-for-none.md)
 - [Upgraded nodes did not start if 0.1.0's last reload had removed a volume](bugs/upgrade-after-a-removal.md)
 - [The upgrade refuses an export name that clients use (N95)](bugs/upgrade-refuses-a-name-in-use.md)
 - [A source node that had lost its disk under 0.1.0 did not start after the upgrade](bugs/upgrade-with-a-lost-disk.md)
 - [`verify` and the scrub read the page cache](bugs/verify-reads-the-cache.md)
+- [After a rebuild, a mirror and a voter could share the owner's rack (N294)](bugs/voter-in-the-owners-rack.md)
 - [W1: commands trust an old copy of the config](bugs/w01-older-file.md)
 - [W2: a cycle that could not be read counted as delivered](bugs/w02-unreadable-cycle.md)
 - [W3: a dead device or a shortened file read as zeroes](bugs/w03-short-reads.md)

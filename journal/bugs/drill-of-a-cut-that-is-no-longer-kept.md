@@ -12,6 +12,10 @@ still saves each wanted volume. This covers a second route, where the cut stays 
 
 A third route was found by reading. While a drill holds commits back, the whole image's cut can be later than the present, and the view showed the earlier cut under the later name. It now waits for the later.
 
+**The new check found a fourth, in a promotion (N343).** If a database had parted at the whole image's own cut, `promote --image whole` listed that cut twice, and the second entry narrowed what was saved
+to that database. Records that the applier had yet to apply to the shard's other volumes would have stayed in the promoted image. A restart in that state opened the layer twice. The first entry now counts.
+That was seen in a simulated run whose applier had caught up, so the wrong image itself is by reading.
+
 **Cost.** A drill that starts in that moment is refused, and has to be started again. Keeping the layer until its readers are done would have let a drill hold up the applier on a full disk.
 
-**Test.** `Drill.ShowsOneCutOrIsRefusedIfALeftBehindHostReturnsAsItStarts`. The second and third routes have none.
+**Test.** `Drill.ShowsOneCutOrIsRefusedIfALeftBehindHostReturnsAsItStarts`. `TwoImages.TheWholeImageHasADatabaseOfOneMomentThoughItsHostWasDetachedLater` fails at the check without the fourth fix. The second and third routes have none.

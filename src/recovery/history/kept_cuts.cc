@@ -28,6 +28,12 @@ bool selects(const VolumeIds& volumes, VolumeId volume) {
   return volumes.empty() || std::ranges::binary_search(volumes, std::to_underlying(volume));
 }
 
+// A promotion of the whole image lists its cut again for the databases that parted there. The first
+// entry has all of their volumes.
+bool is_repeated(const ship::KeptCuts& stored, const ship::proto::KeptCut& kept) {
+  return ship::find_kept(stored, kept.held().cut().name()) != &kept;
+}
+
 // A trim takes no room where it waits, however much old content it replaces.
 Result<std::uint64_t> data_under_trims(store::Image& image, std::span<const store::Record> records,
                                        const backlog::ExtentSet& saved) {
@@ -305,6 +311,7 @@ Status KeptCuts::open(ship::KeptCuts& stored) {
   has_leftovers_ = found.has_folder;
   ship::KeptCuts sound;
   for (const ship::proto::KeptCut& kept : stored) {
+    if (is_repeated(stored, kept)) continue;
     auto& [layer, has_marks] = found.cuts[kept.held().cut().name().number()];
     if (is_disk_error(layer)) TRY(layer);
     if (layer) {
@@ -415,6 +422,7 @@ void KeptCuts::follow(const ship::KeptCuts& stored, const std::vector<wire::Part
     store_.run_between_steps(std::move(remove), [] {});
   }
   for (const ship::proto::KeptCut& kept : stored) {
+    if (is_repeated(stored, kept)) continue;
     const auto saver = savers_.find(kept.held().cut().name().number());
     if (saver != savers_.end()) {
       saver->second->set_volumes(kept.volumes());
