@@ -172,11 +172,12 @@ void TakeoverLeader::on_keys(std::map<std::string, env::Entry> entries) {
       state.collector.reset();
       state.stand_in.reset();
       const auto key = mirror::parse_key(shard, entry);
-      if (!key) return void(etcd_problem_ = key.error().message);
-      state.key = *key;
+      state.key = key.value_or(mirror::KeyState{entry});
+      state.key_problem = key ? "" : key.error().message;
       state.key_since = env_.clock.steady();
       state.ordered_until = Nanos::min();
-      on_key_(shard, key->shard_key);
+      key ? on_key_(shard, key->shard_key)
+          : env_.log.error("{}: cannot be taken over, as {}", shard, state.key_problem);
     }
     state.highest_serial = std::max(state.highest_serial, state.key.shard_key.serial());
   }
@@ -265,6 +266,7 @@ std::string TakeoverLeader::obstacle_of(const std::string& shard, const Case& ab
   const mirror::ShardKey& shard_key = absent.key.shard_key;
   if (absent.stand_in) return absent.stand_in->obstacle();
   if (!etcd_problem_.empty()) return "etcd failed: " + etcd_problem_;
+  if (!absent.key_problem.empty()) return absent.key_problem;
   if (shard_key.is_void() || wire::is_later(owner_of(shard), shard_key.owner())) {
     return "etcd has gone backwards";
   }

@@ -57,6 +57,7 @@ class TakeoverLeader {
  private:
   struct Case {
     mirror::KeyState key;
+    std::string key_problem;  // It cannot be read, and counts as absent.
     std::optional<Nanos> absent_since;
     Nanos reported_at = Nanos::min();  // When a node last began or ceased to answer for it.
     Nanos key_since{};
