@@ -163,6 +163,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 
 - [A busy host's heir called its own good disk old](bugs/a-busy-hosts-heir-called-its-disk-old.md)
 - [A handover waited for the leader's next look](bugs/a-handover-waited-for-the-next-look.md)
+- [A long backlog delayed a handover](bugs/a-long-backlog-delayed-a-handover.md)
 - [N205: the move of a copy delayed a handover, or prevented it](bugs/a-move-delays-a-handover.md)
 - [A node that had just started refused every named key (N250)](bugs/a-starting-node-refused-named-keys.md)
 - [A test missed the overwriting that it waited for](bugs/a-test-missed-the-overwriting.md)
@@ -172,6 +173,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An adopted volume was served as zeroes after a move or a rebuild (N276)](bugs/adopted-volume-is-blank-after-a-move.md)
 - [An adopted volume that was added to a moved shard was served as zeroes](bugs/adopted-volume-of-a-moved-shard.md)
 - [`RequestsFail` missed the errors of a volume's first client](bugs/alert-misses-a-first-client.md)
+- [One unreadable key in etcd barred every shard's takeover](bugs/an-unreadable-key-barred-every-takeover.md)
 - [An attach overtook the backlog, and half a restore could be attached](bugs/attach-outruns-the-repair.md)
 - [A shard that waits for a dead standby node blocks `rejoin` for every database](bugs/awaited-dead-node-blocks-rejoin.md)
 - [A backup hung on a silent host, and a long chain could not be opened](bugs/backup-hangs-or-outgrows-its-chain.md)
@@ -321,6 +323,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [L14 (W39, W3c): unaligned writes cut marks](bugs/l14-unaligned-writes.md)
 - [L18: `long_holds` stayed 0 while replies were held for up to 8 ms](bugs/l18-long-holds.md)
 - [The lab could not mount an XFS again after a power cut](bugs/lab-cannot-mount-xfs-again.md)
+- [Large writes, or a bulk copy, cost a sound host its mirrors and its local copy](bugs/large-writes-cost-a-host-its-mirrors.md)
 - [Several `detach` runs at once removed every member](bugs/last-member-is-detached.md)
 - [N226: a rollback that had changed nothing still cut a client off](bugs/late-halt-of-a-refused-rollback.md)
 - [Leads that nobody has followed](bugs/leads.md)

@@ -12,9 +12,10 @@ namespace {
 
 constexpr Nanos kSealingTick = 10ms;
 constexpr Nanos kRetryDelay = 50ms;
-constexpr Nanos kVoteReadInterval = 100ms;    // Writes wait meanwhile.
-constexpr Nanos kLongestWait = 250ms;         // For either neighbour. Then it goes alone.
-constexpr Nanos kShortHandedLimit = 1s;       // To find a new neighbour. Then it goes alone.
+constexpr Nanos kVoteReadInterval = 100ms;  // Writes wait meanwhile.
+constexpr Nanos kLongestWait = 250ms;       // For either neighbour. Then it goes alone.
+constexpr Nanos kLongestCatchUp = 2s;    // For one that takes records which were answered already.
+constexpr Nanos kShortHandedLimit = 1s;  // To find a new neighbour. Then it goes alone.
 constexpr Nanos kLongestSealedStart = 500ms;  // To find neighbours. Then it unseals alone.
 constexpr Nanos kLeastTimeBehind = 2s;        // So that a load near the bound does not flap.
 constexpr Nanos kLongestSleep = 560ms;   // A starved node that wakes less often misses its cuts.
@@ -23,6 +24,7 @@ constexpr Nanos kPromptlyShipped = 1s;
 constexpr Nanos kLongestDrain = 3s;
 constexpr Nanos kShortDrain = 500ms;  // If an heir can ship the rest.
 constexpr Nanos kLongestSealing = 5s;
+constexpr std::uint64_t kMostPinnedLagBytes = 16 * kMiB;
 constexpr std::size_t kMostInDoubt = 16;  // Past it, no new neighbours are proposed.
 constexpr const char* kBarUntilClaimed = "its owner had yet to hear that it still owns it";
 
@@ -202,12 +204,19 @@ void Guard::on_store_progress() {
 }
 
 // However large a burst is, one link of each value can follow it. Writes wait for that one anyway.
+// Another that is close behind keeps its records too, or it would have to read them from the disk.
 void Guard::pin_unsent() {
   Lsn pinned{UINT64_MAX};
+  const std::uint64_t close_behind = std::min(kMostPinnedLagBytes, store_.capacity() / 16);
   auto pin_for = [&](const mirror::Links& links) {
     std::optional<Lsn> furthest;
     for (const auto& link : links) furthest = std::max(furthest, link->sent());
-    pinned = std::min(pinned, furthest.value_or(pinned));
+    for (const auto& link : links) {
+      const std::optional<Lsn> sent = link->sent();
+      if (sent && *furthest - *sent <= (link->is_late() ? 0 : close_behind)) {
+        pinned = std::min(pinned, *sent);
+      }
+    }
   };
   pin_for(registered_);
   std::ranges::for_each(in_doubt_, pin_for);
@@ -479,6 +488,15 @@ void Guard::watch_starvation() {
   neighbours_.close_all({"its own node was starved"});
 }
 
+// A large write may take longer than any fixed time to cross.
+bool Guard::is_a_tail_gaining(Nanos waited) const {
+  const Nanos lately = env_.clock.steady() - kLongestWait;
+  return std::ranges::any_of(needed_links(), [&](const auto& link) {
+    return link->is_open() && link->end() <= answerable_ && link->grown_at() > lately &&
+           (link->received() > answerable_ || waited < kLongestCatchUp);
+  });
+}
+
 void Guard::watch_waiting() {
   const Nanos now = pulse_.running_time();
   if (sealing_since_) return;
@@ -487,8 +505,8 @@ void Guard::watch_waiting() {
   // After a long wait it may have been taken over. If its own silence closed both links, a
   // stand-in is probably at work already.
   const bool was_missed = is_cut_off && (!is_present_ || was_just_away());
-  const bool is_present =
-      !is_displaced_ && !is_aside_ && !was_missed && waited < site::kLongestStall;
+  const bool is_present = !is_displaced_ && !is_aside_ && !was_missed &&
+                          (waited < site::kLongestStall || is_a_tail_gaining(waited));
   if (std::exchange(is_present_, is_present) != is_present) events_.on_presence();
 }
 
@@ -497,7 +515,8 @@ void Guard::watch_waiting() {
 mirror::Links Guard::wanted_links() {
   const Nanos now = pulse_.running_time();
   // A starved node's wait is its own, and it will need its mirrors to be taken over.
-  const bool has_waited = waiting_since_ && now - *waiting_since_ >= kLongestWait;
+  const Nanos waited = now - waiting_since_.value_or(now);
+  const bool has_waited = waited >= kLongestWait && !is_a_tail_gaining(waited);
   // A crash while it is alone would cost the tails of a backlog, so those get the longer wait.
   const bool is_early = neighbours_.are_silent() && (is_replaceable() || registered_.empty());
   const bool is_stuck = (has_waited || is_early) && !pulse_.is_starved();

@@ -95,9 +95,7 @@ class Guard {
   std::optional<HeldTail> tail_on(const std::string& node) const;  // If it follows the journal.
 
   // Call after appending each write.
-  void time_write() {
-    if (!registered_.empty()) neighbours_.time_write();
-  }
+  void note_write() { neighbours_.note_write(!registered_.empty()); }
   void set_long_write_waits(bool waits) { disk_.set_long_write_waits(waits); }
   // Moves answerable() without an event.
   void on_store_progress();
@@ -128,6 +126,7 @@ class Guard {
   void take_trail(mirror::proto::Trail trail);
   void inherit_trail(const mirror::ShardKey& key);
   void watch_backlog();
+  bool is_a_tail_gaining(Nanos waited) const;
   void watch_waiting();
   void pin_unsent();
   bool advance();

@@ -13,6 +13,8 @@ constexpr std::uint64_t kMaxHeadStartInFlight = 2 * kMiB;  // Records queue behi
 constexpr std::uint64_t kMaxBatchesInFlight = 512;
 constexpr Nanos kTrickleDelay = 50ms;  // Each batch costs the copy's disk a flush.
 constexpr Nanos kLongestCurrentLag = 2s;
+// Of a copy that the journal has passed. The tails would else grow for one that takes nothing.
+constexpr Nanos kLongestStandstill = 10s;
 
 Result<env::Message> read_batch(store::JournalReader& journal, ship::proto::ToStandby head) {
   Bytes data;
@@ -57,6 +59,7 @@ void LocalFeed::on_close(const Error& error) {
   pace_.reset();
   head_start_.reset();
   reads_.clear();
+  batch_ends_.clear();
   in_flight_.clear();
   bytes_in_flight_ = taken_ = 0;
   is_reading_ = false;
@@ -148,6 +151,7 @@ void LocalFeed::on_ack() {
     bytes_in_flight_ -= in_flight_.front().body_bytes;
     needs_from_ = in_flight_.front().end;
     in_flight_.pop_front();
+    taken_at_ = env_.clock.steady();
   }
   if (pace_) pace_->on_confirmed(taken_);
   const Lsn committed{last_ack_->committed().source_position().lsn()};
@@ -175,12 +179,36 @@ void LocalFeed::time_the_copy() {
   awaited_since_ = env_.clock.steady();
 }
 
+void LocalFeed::plan_batches() {
+  while (!batch_ends_.empty() && batch_ends_.front() <= position()) batch_ends_.pop_front();
+  auto planned = [this] { return batch_ends_.empty() ? position() : batch_ends_.back(); };
+  if (planned() < store_.tail()) batch_ends_.push_back(store_.tail());
+  for (const Lsn settled = outbox_.settled(); planned() + kBatchBytes < settled;) {
+    batch_ends_.push_back(store_.boundary_within(planned(), settled, kBatchBytes));
+  }
+}
+
+// On the copy's node, if the next batch may name its records.
+std::optional<HeldTail> LocalFeed::usable_tail() const {
+  const std::optional<HeldTail> tail = events_.tail_on(aim_.node);
+  if (!tail || position() < std::max(tail->begin, carry_until_)) return std::nullopt;
+  // What the applier has taken may soon leave the journal, so that waits for no mirror.
+  const bool is_leaving = position() >= store_.tail() && position() < store_.scheduled();
+  return is_leaving && tail->end <= position() ? std::nullopt : tail;
+}
+
 void LocalFeed::pump() {
   if (!sent_) return;
   time_the_copy();
+  plan_batches();
   if (is_reading_) return;
-  if (position() < store_.tail()) return line_.hang_up({"its copy fell too far behind"});
-  // This bounds what the tails keep for it too, since the journal will pass position().
+  const std::optional<HeldTail> tail = usable_tail();
+  const bool has_left_journal = position() < store_.tail();
+  const bool stands_still =
+      env_.clock.steady() - std::max(taken_at_, awaited_since_) > kLongestStandstill;
+  if (has_left_journal && (!tail || stands_still)) {
+    return line_.hang_up({"its copy fell too far behind"});
+  }
   if (in_flight_.size() >= kMaxBatchesInFlight || position() - needs_from_ >= store_.capacity()) {
     return;
   }
@@ -194,13 +222,7 @@ void LocalFeed::pump() {
       rule_holds("a-local-copy-takes-only-answerable-writes") ? outbox_.settled() : store_.head();
   const Lsn unread = reads_.empty() ? store_.head() : reads_.front();
   const Lsn wanted = std::clamp(answerable, position(), cut != nullptr ? cut->lsn : unread);
-  // What the applier has taken may soon leave the journal, so that waits for no mirror.
   const bool is_urgent = position() < store_.scheduled();
-  std::optional<HeldTail> tail = events_.tail_on(aim_.node);
-  if (tail && (position() < std::max(tail->begin, carry_until_) ||
-               (is_urgent && tail->end <= position()))) {
-    tail.reset();
-  }
   const Lsn limit = tail ? std::clamp(tail->end, position(), wanted) : wanted;
   const bool reaches_cut = cut != nullptr && cut->lsn == limit;
   // Also an idle shard's copy must learn that it is exact, and that its owner has found it so.
@@ -209,7 +231,8 @@ void LocalFeed::pump() {
   const bool is_due = reaches_cut || owes_word || limit - position() >= kBatchBytes ||
                       ((is_trickle_due_ || is_urgent) && limit > position());
   if (is_due && (tail || has_room_for_a_body())) {
-    const Lsn to = store_.boundary_within(position(), limit, kBatchBytes);
+    const Lsn to = has_left_journal ? std::min(batch_ends_.front(), limit)
+                                    : store_.boundary_within(position(), limit, kBatchBytes);
     return send_up_to(to, reaches_cut && to == limit ? cut : nullptr, tail);
   }
   if (wanted > position() && !trickle_timer_->is_set()) trickle_timer_->set(kTrickleDelay);

@@ -4,7 +4,8 @@
 // takeover/tail_reader.h fetches them there. It carries them while that node is no mirror. This has
 // no backlog of its own, and holds up no write. It goes on from where the copy stands if the
 // journal still holds that position. Otherwise it goes on from the present, and sends what differs
-// by checksum in between. Loop thread only.
+// by checksum in between. A copy that the journal passes meanwhile goes on from the tail. Loop
+// thread only.
 //
 // Invariants:
 //  - A copy that is exact holds only records that were answerable, so every seal includes them.
@@ -74,6 +75,8 @@ class LocalFeed {
   bool is_whole(const ship::proto::Progress& held) const;
   bool has_room_for_a_body() const;
   void time_the_copy();
+  void plan_batches();
+  std::optional<HeldTail> usable_tail() const;
   void spare_from(std::optional<Lsn> lsn) {
     if (!is_extra_) outbox_.spare_from(lsn);
   }
@@ -102,7 +105,9 @@ class LocalFeed {
   std::optional<ship::FillPace> pace_;   // Of `catch_up_`.
   std::optional<HeadStart> head_start_;  // On a channel that has no comparison.
   std::deque<Lsn> reads_;  // The head when each of its open reads began. Later records follow it.
+  std::deque<Lsn> batch_ends_;  // After position(). The journal may forget where its records end.
   Lsn needs_from_{};
+  Nanos taken_at_{};   // When the copy last took a batch.
   Lsn exact_from_{};   // What a comparison has sent may be as new as this.
   Lsn carry_until_{};  // An earlier channel failed before this, perhaps for want of the tail.
   std::deque<InFlight> in_flight_;

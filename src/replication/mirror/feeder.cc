@@ -106,7 +106,12 @@ void Feeder::exchange_with(Link& first) {
   const bool has_a_read = vouched_for < source_.round();
   if (!exchange_) {
     if (!has_a_read && (first.end() >= head || headway_.may_rest(usual_exchange_, now))) return;
-    exchange_ = {head, source_.round(), now, now + patience_.limit(), now + gap_between_frames()};
+    exchange_ = {head,
+                 source_.round(),
+                 now,
+                 now + patience_.limit(),
+                 now + gap_between_frames(),
+                 head - first.end() >= store::kMaxRecordPayload};
     smooth(usual_gap_, now - std::exchange(last_began_, now));
   }
   if (now >= exchange_->late_at) {
@@ -121,7 +126,7 @@ void Feeder::exchange_with(Link& first) {
   }
   // Until the disk has a write, the end of that is an event to come, and an answer is of no use.
   if (!has_a_read && first.end() >= durable) return;
-  silence_.look(acks(), now);
+  if (!exchange_->is_bulk) silence_.look(acks(), now);
   if (timer_->is_set() || is_silence_told_) return;
   timer_->set(std::max(exchange_->late_at - now, is_busy ? kBackstop : 0ns));
 }

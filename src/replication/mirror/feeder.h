@@ -43,6 +43,7 @@ class Feeder {
     Nanos began{};
     Nanos late_at{};
     Nanos sends_more_at{};
+    bool is_bulk = false;  // Its frames take long to cross, so a gap between answers is no silence.
   };
 
   Link* foremost() const;

@@ -6,7 +6,10 @@ namespace tidemark::mirror {
 namespace {
 
 constexpr std::uint64_t kWindowBytes = 768 * kKiB;  // Keeps each turn of the loop short.
-constexpr std::uint64_t kRecentBytes = 24 * kMiB;   // The journal keeps more than this in memory.
+// For each tick, while the neighbour's disk is behind. Not nothing, or one that hangs would stop
+// the writes: its memory fills, and it complains.
+constexpr std::uint64_t kRationBytes = 512 * kKiB;
+constexpr std::uint64_t kRecentBytes = 24 * kMiB;  // The journal keeps more than this in memory.
 // From an answer to the next tick after this. A ping shows that an idle shard lives, and trims its
 // tail. Runs do both, so a busy one pings only to hear the keeper's loop.
 constexpr Nanos kPingInterval = 150ms;
@@ -20,11 +23,6 @@ constexpr const char* kNonsense = "its answer makes no sense";
 
 bool RunSource::has_records_from(Lsn lsn) const {
   return lsn >= store_.in_memory_from() && store_.head() - lsn <= kRecentBytes;
-}
-
-Result<Run> RunSource::run_from(Lsn lsn) {
-  if (lsn < store_.tail()) return fail("it fell behind the journal");
-  return reader_.read(lsn);
 }
 
 ByteView RunSource::head_of(const Run* run) {
@@ -99,31 +97,27 @@ void Link::release() {
   releaser_->aim_at(name_.node());
 }
 
-void Link::begin_at(Lsn lsn, bool copies_from_disk) {
-  copies_from_disk_ = copies_from_disk;
-  sent_ = received_ = begin_ = lsn;
-  is_copying_ = !source_.has_records_from(lsn);
+bool Link::may_send() const {
+  return *sent_ - received_ < kWindowBytes && (!is_pressed_ || *sent_ < rationed_to_);
 }
 
 std::optional<Lsn> Link::wants_copy_from() const {
-  return is_open() && is_copying_ && *sent_ - received_ < kWindowBytes ? sent_ : std::nullopt;
+  return sent() && has_left_memory() && may_send() ? sent_ : std::nullopt;
+}
+
+void Link::forward(const proto::Run& run) {
+  if (!is_open()) return;
+  const Run view = view_of(run);
+  send(&view);
 }
 
 void Link::forward(const proto::Tail& part) {
-  if (!is_open() || !is_copying_) return;
-  if (part.runs().empty()) return close({"the other neighbour lacks the records to copy"});
-  // The tail begins where the other has a run begin. A gap later on is the keeper's to refuse.
-  if (!std::exchange(has_forwarded_, true)) received_ = begin_ = Lsn{part.runs(0).begin()};
-  Bytes records;
-  Bytes vouchers;
-  for (const proto::Run& run : part.runs()) {
-    records += run.data();
-    vouchers += view_of(run).vouchers;
+  // The other tail may have lost its front since a new one was told where to begin.
+  if (sent_ == begin_ && !is_live() && !part.runs().empty()) {
+    begin_at(std::max(begin_, Lsn{part.runs(0).begin()}));
   }
-  const Run joined{Lsn{part.runs(0).begin()}, part.runs(0).hash(), part.runs().rbegin()->is_whole(),
-                   records, vouchers};
-  send(&joined);
-  is_copying_ = !source_.has_records_from(*sent_);
+  const auto run = join_runs(part, *sent_);
+  run ? forward(*run) : close(run.error());
 }
 
 void Link::fetch(Lsn from, Callback<const proto::Tail&> done) {
@@ -134,10 +128,10 @@ void Link::fetch(Lsn from, Callback<const proto::Tail&> done) {
 }
 
 void Link::pump() {
-  if (!is_open() || !sent_ || is_copying_) return;
+  if (!is_open() || !sent_) return;
   const store::Store& store = source_.store();
   while (*sent_ < store.head()) {
-    if (*sent_ - received_ >= kWindowBytes) return;
+    if (!may_send() || has_left_memory()) return;
     const auto run = source_.run_from(*sent_);
     if (!run) return close(run.error());
     send(&*run);
@@ -158,6 +152,7 @@ void Link::send(const Run* run) {
 
 // The neighbour's lane may be sound while its loop, which a fence needs, is not.
 void Link::tick() {
+  rationed_to_ = sent_.value_or(Lsn{}) + kRationBytes;
   if (received_ < sent_.value_or(Lsn{}) || vouched_for_ < asked_for_) ++unacked_ticks_;
   if (awaits_pong_ && received_ >= pinged_after_) ++unponged_ticks_;
   if (!is_open() || awaits_pong_) return;
@@ -202,6 +197,7 @@ Status Link::on_message(const env::Message& message) {
     return {};
   }
   keeps_up_ = answer->keeps_up();
+  is_pressed_ = answer->is_pressed();
   if (!answer->is_pong() || !std::exchange(awaits_pong_, false)) return {};
   if (!std::exchange(has_answered_, true)) {
     lane_->open({.on_answer = [this](ByteView ack) { report(on_ack(ack)); }});
@@ -219,7 +215,10 @@ Status Link::on_ack(ByteView bytes) {
   if (std::max(ack.received, ack.end) > sent_.value_or(Lsn{}) || ack.round > asked_for_) {
     return fail("{}", kNonsense);
   }
-  if (ack.received > received_) next_ping_ = env_.clock.steady() + kPingInterval;
+  if (ack.received > received_) {
+    grown_at_ = env_.clock.steady();
+    next_ping_ = grown_at_ + kPingInterval;
+  }
   received_ = std::max(received_, ack.received);
   end_ = std::max(end_, ack.end);
   vouched_for_ = std::max(vouched_for_, ack.round);

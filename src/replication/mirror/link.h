@@ -20,12 +20,13 @@ class RunSource {
  public:
   RunSource(store::Store& store, Bytes secret) : store_(store), reader_(store, std::move(secret)) {}
   const store::Store& store() const { return store_; }
+  RunReader& reader() { return reader_; }
   void set_trim(Lsn trim) { trim_ = trim; }
   Round begin_round() { return round_ = Round{std::to_underlying(round_) + 1}; }
   Round round() const { return round_; }
-  bool has_records_from(Lsn lsn) const;  // And will for a while yet.
-  Result<Run> run_from(Lsn lsn);         // It lasts until the next call.
-  ByteView head_of(const Run* run);      // Of a frame with that run, or with none. The same.
+  bool has_records_from(Lsn lsn) const;                        // And will for a while yet.
+  Result<Run> run_from(Lsn lsn) { return reader_.read(lsn); }  // It lasts until the next call.
+  ByteView head_of(const Run* run);  // Of a frame with that run, or with none. The same.
   env::Message ping() const;
 
  private:
@@ -44,11 +45,11 @@ class Link {
 
   // Once the neighbour has answered, it needs begin_at(), and then catches up with the journal.
   bool awaits_begin() const { return is_open() && has_answered_ && !sent_; }
-  // What has left memory must be given to forward(), from the disk or another link's fetch().
-  // Their runs end at different places, so it keeps to one of them.
-  void begin_at(Lsn lsn, bool copies_from_disk);
-  bool copies_from_disk() const { return copies_from_disk_; }
+  void begin_at(Lsn lsn) { sent_ = received_ = begin_ = lsn; }
+  // The link is new or late, and its next records have left memory. They must be given to
+  // forward(), from the journal or from another link's fetch().
   std::optional<Lsn> wants_copy_from() const;
+  void forward(const proto::Run& run);
   void forward(const proto::Tail& part);
   bool is_fetching() const { return on_fetched_ != nullptr; }
   void fetch(Lsn from, Callback<const proto::Tail&> done);
@@ -76,20 +77,24 @@ class Link {
   Round vouched_for() const { return vouched_for_; }
   Round asked_for() const { return asked_for_; }
   bool is_live() const { return is_open() && end_ >= live_from_; }
-  std::optional<Lsn> sent() const { return is_open() && !is_copying_ ? sent_ : std::nullopt; }
+  std::optional<Lsn> sent() const { return is_open() ? sent_ : std::nullopt; }
   std::uint64_t unsent_bytes() const {
-    return is_open() && sent_ && !is_copying_ ? source_.store().head() - *sent_ : 0;
+    return is_open() && sent_ ? source_.store().head() - *sent_ : 0;
   }
   // As the neighbour last said of its own shipping.
   bool keeps_up() const { return is_open() && keeps_up_; }
   bool was_refused() const { return was_refused_; }
   Lsn begin() const { return begin_; }  // Before any of it was trimmed.
   std::uint64_t acks() const { return acks_; }
+  Lsn received() const { return received_; }    // It may be inside a write.
+  Nanos grown_at() const { return grown_at_; }  // When that last rose.
   Lsn end() const { return end_; }  // The neighbour's tail reached this. It stays after a close.
   const std::string& problem() const { return problem_; }
 
  private:
   int unanswered_ticks() const { return std::max(unacked_ticks_, unponged_ticks_); }
+  bool has_left_memory() const { return *sent_ < source_.store().in_memory_from(); }
+  bool may_send() const;
   void send(const Run* run);
   void ping();
   void report(const Status& outcome);
@@ -106,6 +111,7 @@ class Link {
   std::optional<Lsn> sent_;
   Lsn begin_{};
   Lsn received_{};
+  Nanos grown_at_ = Nanos::min();
   Lsn end_{};
   Lsn live_from_{UINT64_MAX};  // Where sending first caught up.
   bool awaits_pong_ = false;
@@ -116,13 +122,12 @@ class Link {
   Round asked_for_{};
   Round asked_alone_for_{};  // By a frame with no run.
   Round vouched_for_{};
-  bool is_copying_ = false;
-  bool copies_from_disk_ = false;
-  bool has_forwarded_ = false;
   Callback<const proto::Tail&> on_fetched_;
   bool was_refused_ = false;
   bool has_answered_ = false;
   bool keeps_up_ = false;
+  bool is_pressed_ = false;  // As the neighbour last said.
+  Lsn rationed_to_{};        // While it is, until the next tick.
   std::uint64_t acks_ = 0;
   int unacked_ticks_ = 0;
   int unponged_ticks_ = 0;

@@ -1,16 +1,20 @@
 #include "mirror/long_tail.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <charconv>
 
 #include "base/rules.h"
 #include "env/faults.h"
+#include "env/side_by_side.h"
 #include "mirror/checked_file.h"
 
 namespace tidemark::mirror {
 namespace {
 
 constexpr std::uint64_t kMaxFileBytes = 128 * kMiB;
+constexpr std::size_t kSyncsAtOnce = 16;
+constexpr std::size_t kMostSyncsInAJob = 4 * kSyncsAtOnce;  // A fence may wait for such a job.
 
 Result<Tail> read_tail(env::Disk& disk, const std::string& path) {
   const auto content = read_file(disk, path, kMaxFileBytes);
@@ -34,6 +38,12 @@ Status write_piece(env::Disk& disk, const LongTail::Place& place, const std::str
   TRY((*file)->write(0, piece.encode()));
   (*file)->start_writeback();
   return {};
+}
+
+Status sync_piece(env::Disk& disk, const std::string& path) {
+  const auto file = disk.open(path, env::OpenMode::kExisting);
+  TRY(file);
+  return rule_holds("sync-a-fenced-tails-pieces") ? (*file)->sync() : Status{};
 }
 
 }  // namespace
@@ -104,7 +114,8 @@ void LongTail::shed() {
 
 void LongTail::tidy() {
   const std::scoped_lock lock(mutex_);
-  while (has_pieces() && (pieces_.size() > 1 ? pieces_[1].begin : newest_->begin()) <= trim_) {
+  const Lsn trim = std::min(trim_, newest_->end());
+  while (has_pieces() && (pieces_.size() > 1 ? pieces_[1].begin : newest_->begin()) <= trim) {
     const Piece& piece = pieces_.front();
     if (piece.unwritten) unwritten_bytes_ -= piece.unwritten->memory_bytes();
     worker_.run([&disk = disk_, path = path_of(piece.begin),
@@ -118,7 +129,7 @@ void LongTail::tidy() {
 
 void LongTail::put_away(std::uint64_t bytes) {
   std::unique_lock lock(mutex_);
-  if (newest_->memory_bytes() < bytes || newest_->end() <= newest_->begin()) return;
+  if (newest_->memory_bytes() < bytes || newest_->received() <= newest_->begin()) return;
   auto piece = std::make_shared<const Tail>(newest_->split_off(bytes));
   const Lsn begin = piece->begin();
   unwritten_bytes_ += piece->memory_bytes();
@@ -149,19 +160,59 @@ void LongTail::check_space() {
                   }));
 }
 
-void LongTail::save(Callback<Status> done) {
-  std::vector<std::pair<std::string, std::shared_ptr<const Tail>>> pieces;
-  pieces.reserve(pieces_.size());
-  for (const Piece& piece : pieces_) pieces.emplace_back(path_of(piece.begin), piece.unwritten);
-  auto write = [&disk = disk_, place = place_, pieces, newest = newest_]() -> Status {
-    if (!rule_holds("save-fenced-tails")) return {};
-    for (const auto& [path, unwritten] : pieces) {
-      if (unwritten) TRY(write_file(disk, path, unwritten->encode()));
-      const auto file = disk.open(path, env::OpenMode::kExisting);
-      TRY(file);
-      if (rule_holds("sync-a-fenced-tails-pieces")) TRY((*file)->sync());
+// Fewer than a round of syncs wait, so the pieces of a short backlog go without any.
+void LongTail::sync_pieces(env::Worker& syncer) {
+  if (is_syncing_ || !sync_failure_) return;
+  std::vector<Lsn> begins;
+  std::vector<std::string> paths;
+  for (auto piece = std::ranges::lower_bound(pieces_, unsynced_from_, {}, &Piece::begin);
+       piece != pieces_.end() && !piece->unwritten && paths.size() < kMostSyncsInAJob; ++piece) {
+    begins.push_back(piece->begin);
+    paths.push_back(path_of(piece->begin));
+  }
+  if (paths.size() < kSyncsAtOnce) return;
+  is_syncing_ = true;
+  auto sync = [&disk = disk_, paths = std::move(paths)] {
+    std::vector<Status> synced(paths.size());
+    env::side_by_side(paths.size(), kSyncsAtOnce,
+                      [&](std::size_t i) { synced[i] = sync_piece(disk, paths[i]); });
+    return synced;
+  };
+  auto on_synced = [this, &syncer, begins](const std::vector<Status>& synced) {
+    is_syncing_ = false;
+    // A piece may have been trimmed meanwhile.
+    auto is_kept = [this](Lsn begin) { return has_pieces() && begin >= pieces_.front().begin; };
+    std::size_t done = 0;
+    for (; done < synced.size() && (synced[done] || !is_kept(begins[done])); ++done) {
+      unsynced_from_ = begins[done] + 1;
     }
-    if (!pieces.empty()) TRY(disk.sync_folder(place.pieces));
+    for (std::size_t i = done; i < synced.size(); ++i) {
+      if (synced[i] || synced[i].error().code == EMFILE || synced[i].error().code == ENFILE)
+        continue;
+      disk_problem_ = sync_failure_ = synced[i];
+    }
+    if (on_saved_) return save(std::exchange(on_saved_, {}));
+    if (done == synced.size()) sync_pieces(syncer);
+  };
+  syncer.compute(std::move(sync), lifetime_.guard(std::move(on_synced)));
+}
+
+void LongTail::save(Callback<Status> done) {
+  if (is_syncing_) return void(on_saved_ = std::move(done));
+  std::vector<std::pair<std::string, std::shared_ptr<const Tail>>> unsynced;
+  for (auto piece = std::ranges::lower_bound(pieces_, unsynced_from_, {}, &Piece::begin);
+       piece != pieces_.end(); ++piece) {
+    unsynced.emplace_back(path_of(piece->begin), piece->unwritten);
+  }
+  auto write = [&disk = disk_, place = place_, unsynced, newest = newest_,
+                has_pieces = has_pieces(), synced_so_far = sync_failure_]() -> Status {
+    if (!rule_holds("save-fenced-tails")) return {};
+    TRY(synced_so_far);
+    TRY(env::try_side_by_side(unsynced.size(), kSyncsAtOnce, [&](std::size_t i) {
+      const auto& [path, unwritten] = unsynced[i];
+      return unwritten ? write_file(disk, path, unwritten->encode()) : sync_piece(disk, path);
+    }));
+    if (has_pieces) TRY(disk.sync_folder(place.pieces));
     return write_file(disk, place.file, newest->encode());
   };
   worker_.compute(write, lifetime_.guard(std::move(done)));
@@ -186,6 +237,16 @@ proto::Tail LongTail::summary() const {
   return summary;
 }
 
+// Nobody gets the beginning of a write that the tail does not have whole.
+proto::Tail LongTail::part_of(const Tail& piece, Lsn from, std::uint64_t max_bytes) const {
+  proto::Tail part = piece.part(from, max_bytes);
+  const Lsn end = reach().end;
+  while (!part.runs().empty() && end_of(*part.runs().rbegin()) > end) {
+    part.mutable_runs()->RemoveLast();
+  }
+  return part;
+}
+
 void LongTail::fetch(Lsn from, std::uint64_t max_bytes, Callback<Result<proto::Tail>> done) {
   if (std::unique_lock lock(mutex_); !has_pieces() || from >= newest_->begin()) {
     proto::Tail part = newest_->part(from, max_bytes);
@@ -194,9 +255,9 @@ void LongTail::fetch(Lsn from, std::uint64_t max_bytes, Callback<Result<proto::T
   }
   const auto next = std::ranges::upper_bound(pieces_, from, {}, &Piece::begin);
   const Piece& piece = next == pieces_.begin() ? *next : *std::prev(next);
-  if (piece.unwritten) return done(piece.unwritten->part(from, max_bytes));
+  if (piece.unwritten) return done(part_of(*piece.unwritten, from, max_bytes));
   if (last_read_ && last_read_->begin() == piece.begin)
-    return done(last_read_->part(from, max_bytes));
+    return done(part_of(*last_read_, from, max_bytes));
   worker_.compute(
       [&disk = disk_, path = path_of(piece.begin),
        former = std::move(last_read_)]() mutable -> Result<std::shared_ptr<const Tail>> {
@@ -208,7 +269,7 @@ void LongTail::fetch(Lsn from, std::uint64_t max_bytes, Callback<Result<proto::T
       lifetime_.guard([=, this, done = std::move(done)](auto read) mutable {
         if (!read) return done(std::unexpected(read.error()));
         last_read_ = std::move(*read);
-        done(last_read_->part(from, max_bytes));
+        done(part_of(*last_read_, from, max_bytes));
       }));
 }
 

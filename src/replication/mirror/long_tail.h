@@ -1,8 +1,9 @@
 // A tail that may outgrow memory: its older runs go to files, a piece at a time. Any thread may
 // call extend(). All else is for the loop.
 //
-// Pieces are written without a sync and off the loop, so they cost the writer's acks nothing. They
-// count for nothing after a restart unless save() has synced them.
+// Pieces are written off the loop, so they cost the writer's acks nothing. They count for nothing
+// after a restart unless save() has ended. sync_pieces() leaves that little to do, however many
+// there are.
 #pragma once
 
 #include <atomic>
@@ -46,6 +47,9 @@ class LongTail {
   void put_away(std::uint64_t bytes);
   void fence_under(const proto::ShardKey& key) { newest_->fence_under(key); }  // Before save().
   void check_space();
+  // Starts to sync the pieces that have been written. `syncer` outlives this, and is not the worker
+  // that writes them: a slow sync would keep the next pieces in memory.
+  void sync_pieces(env::Worker& syncer);
   // Nobody may extend it during this call, or after. All is durable when `done` gets no error.
   void save(Callback<Status> done);
   // Removes its files. Nothing may be called afterwards.
@@ -55,6 +59,7 @@ class LongTail {
   Reach reach() const;
   std::uint64_t memory_bytes() const { return counted_bytes_; }
   bool has_pieces() const { return !pieces_.empty(); }
+  bool awaits_disk() const { return has_pieces() && pieces_.back().unwritten; }
   const Status& disk_problem() const { return disk_problem_; }  // It should then be given up.
   proto::Tail summary() const;
   // As Tail::part(). `done` may run before the call returns.
@@ -67,6 +72,7 @@ class LongTail {
   };
 
   std::string path_of(Lsn begin) const;
+  proto::Tail part_of(const Tail& piece, Lsn from, std::uint64_t max_bytes) const;
   void recount();  // Under the lock.
 
   env::Disk& disk_;
@@ -79,10 +85,14 @@ class LongTail {
   std::shared_ptr<Tail> newest_;
   Lsn trim_{};
   Lsn durable_{};
-  std::deque<Piece> pieces_;  // Each ends where the next, or newest(), begins.
+  std::deque<Piece> pieces_;  // Each ends where the next, or newest(), begins: perhaps in a write.
   std::uint64_t unwritten_bytes_ = 0;
 
   std::shared_ptr<const Tail> last_read_;
+  Lsn unsynced_from_{};  // The pieces before this are durable.
+  bool is_syncing_ = false;
+  Status sync_failure_;        // It stays: a later sync would not show what this one has lost.
+  Callback<Status> on_saved_;  // Of a save() that waits for those syncs.
   Status disk_problem_;
   Lifetime lifetime_;
 };

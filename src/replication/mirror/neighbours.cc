@@ -117,8 +117,8 @@ void Neighbours::tend(std::optional<Lsn> begin, const Links& needed) {
         copy_tail();
         on_change_();
       }));
-    } else if (link->awaits_begin() && (*begin >= store_.tail() || donor() != nullptr)) {
-      link->begin_at(*begin, donor() == nullptr);
+    } else if (link->awaits_begin() && (*begin >= store_.tail() || donor(*begin) != nullptr)) {
+      link->begin_at(*begin);
       link->pump();
     }
   }
@@ -132,49 +132,49 @@ void Neighbours::list_links(const Links& needed) {
   feeder_->set_targets(std::move(targets));
 }
 
-Link* Neighbours::donor() const {
-  const auto live = std::ranges::find_if(
-      links_, [](const auto& link) { return link->is_live() && link->is_sound(); });
+Link* Neighbours::donor(Lsn from) const {
+  const auto live = std::ranges::find_if(links_, [from](const auto& link) {
+    return link->is_live() && link->is_sound() && link->end() > from;
+  });
   return live == links_.end() || !rule_holds("copy-a-long-tail") ? nullptr : live->get();
 }
 
 // So a backlog's tail outlasts its keeper: the next one gets it from the other, a part at a time.
+// A link that a burst has left behind needs only to catch up, and the journal is quicker for that.
 void Neighbours::copy_tail() {
   if (is_reading_journal_ || std::ranges::any_of(links_, &Link::is_fetching)) return;
   for (const auto& link : links_) {
     const auto from = link->wants_copy_from();
     if (!from) continue;
-    if (link->copies_from_disk()) return copy_from_journal(link, *from);
-    if (donor() == nullptr) return link->close({"no neighbour has the records to copy"});
-    return donor()->fetch(*from, [taker = std::weak_ptr(link)](const proto::Tail& part) {
+    Link* const other = donor(*from);
+    if (*from >= store_.tail() && (link->is_live() || other == nullptr)) {
+      return copy_from_journal(link, *from);
+    }
+    if (other == nullptr) return link->close({"it fell behind the journal"});
+    return other->fetch(*from, [taker = std::weak_ptr(link)](const proto::Tail& part) {
       if (const auto open = taker.lock()) open->forward(part);
     });
   }
 }
 
 void Neighbours::copy_from_journal(const std::shared_ptr<Link>& link, Lsn from) {
-  if (from < store_.tail()) return link->close({"it fell behind the journal"});
   if (!reader_) reader_ = env_.loop.worker("mirror", env::Priority::kBackground);
   is_reading_journal_ = true;
-  const Lsn to = store_.boundary_within(from, store_.head(), store::kMaxRecordPayload);
-  reader_->compute(
-      [journal = store_.read_journal(from, to), from]() mutable {
-        return read_run(*std::exchange(journal, nullptr), from);
-      },
-      [this, taker = std::weak_ptr(link), is_whole = to == store_.head()](Result<proto::Run> run) {
-        is_reading_journal_ = false;
-        const auto open = taker.lock();
-        const Status read =
-            run ? vouch_for(*run, store_, options_.secret) : std::unexpected(run.error());
-        if (open && !read) open->close(read.error());
-        if (open && read) {
-          proto::Tail part;
-          run->set_is_whole(is_whole);
-          *part.add_runs() = std::move(*run);
-          open->forward(part);
-        }
-        copy_tail();
-      });
+  const auto [to, is_whole] = source_.reader().end_of_run_from(from);
+  reader_->compute([journal = store_.read_journal(from, to),
+                    from]() mutable { return read_run(*std::exchange(journal, nullptr), from); },
+                   [this, taker = std::weak_ptr(link), is_whole](Result<proto::Run> run) {
+                     is_reading_journal_ = false;
+                     const auto open = taker.lock();
+                     const Status read = run ? vouch_for(*run, store_, options_.secret)
+                                             : std::unexpected(run.error());
+                     if (open && !read) open->close(read.error());
+                     if (open && read) {
+                       run->set_is_whole(is_whole);
+                       open->forward(*run);
+                     }
+                     copy_tail();
+                   });
 }
 
 void Neighbours::close_all(const Error& reason) {
@@ -199,7 +199,10 @@ Round Neighbours::begin_round() {
 
 bool Neighbours::are_silent() const { return feeder_->are_all_silent(); }
 
-void Neighbours::time_write() { feeder_->time_write(); }
+void Neighbours::note_write(bool is_timed) {
+  source_.reader().note_write();
+  if (is_timed) feeder_->time_write();
+}
 
 void Neighbours::pump(Lsn trim) {
   source_.set_trim(trim);

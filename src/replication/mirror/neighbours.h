@@ -37,8 +37,8 @@ class Neighbours {
   Round begin_round();
   // Sends what the journal has gained; see mirror/feeder.h. They may drop what precedes `trim`.
   void pump(Lsn trim);
-  // Times the write that ends at the journal's head.
-  void time_write();
+  // Of the write that ends at the journal's head.
+  void note_write(bool is_timed);
 
   // None has answered for far longer than of late, though a request waits. on_change says so.
   bool are_silent() const;
@@ -50,7 +50,7 @@ class Neighbours {
 
  private:
   void list_links(const Links& needed);
-  Link* donor() const;
+  Link* donor(Lsn from) const;
   void copy_tail();
   void copy_from_journal(const std::shared_ptr<Link>& link, Lsn from);
   void note_failures();

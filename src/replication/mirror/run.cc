@@ -16,7 +16,8 @@ namespace {
 
 using store::RecordKind;
 
-constexpr std::uint64_t kVouchedBytes = 2 * kMiB;  // A sound neighbour is less far behind.
+constexpr std::uint64_t kVouchedBytes = 2 * kMiB;       // A sound neighbour is less far behind.
+constexpr std::uint64_t kBytesPerWriteEnd = 64 * kKiB;  // Of smaller writes, not every end is kept.
 
 bool fits(const store::Record& record, const ship::VolumeSizes& volumes) {
   if (record.kind == RecordKind::kNote) return record.extent.length <= store::kMaxNoteBytes;
@@ -90,15 +91,31 @@ class RunReader::State {
   State(const store::Store& store, Bytes secret)
       : store_(store), witness_(store, std::move(secret)) {}
 
-  Result<Run> read(Lsn from) {
+  void note_write() {
     const Lsn head = store_.head();
-    const Lsn to = store_.boundary_within(from, head, store::kMaxRecordPayload);
+    while (!write_ends_.empty() && write_ends_.front() <= store_.tail()) write_ends_.pop_front();
+    if (write_ends_.size() >= 2 && head - write_ends_.rbegin()[1] <= kBytesPerWriteEnd) {
+      write_ends_.pop_back();
+    }
+    write_ends_.push_back(head);
+  }
+
+  End end_of_run_from(Lsn from) const {
+    const Lsn to = store_.boundary_within(from, store_.head(), store::kMaxRecordPayload);
+    if (to == store_.head()) return {to, true};
+    const auto later = std::ranges::upper_bound(write_ends_, to);
+    if (later == write_ends_.begin() || *std::prev(later) <= from) return {to, false};
+    return {*std::prev(later), true};
+  }
+
+  Result<Run> read(Lsn from) {
+    const auto [to, is_whole] = end_of_run_from(from);
     std::optional<Bytes> records = store_.recent_records(from, to);
     if (!records) return fail("it fell behind what the journal keeps in memory");
     records_ = std::move(*records);
     const bool follows_on = !newest_.empty() && from == newest_end_.lsn;
     const store::Position begin = follows_on ? newest_end_ : store_.position(from);
-    Run run{from, begin.hash, to == head, records_};
+    Run run{from, begin.hash, is_whole, records_};
     vouchers_.clear();
     TRY(vouch(run, begin));
     run.vouchers = vouchers_;
@@ -141,6 +158,7 @@ class RunReader::State {
 
   const store::Store& store_;
   Witness witness_;
+  std::deque<Lsn> write_ends_;              // In the journal.
   boost::circular_buffer<Vouched> newest_;  // Consecutive records,
   store::Position newest_end_;              // which end here.
   Bytes records_;                           // These two are the last run.
@@ -151,6 +169,10 @@ RunReader::RunReader(const store::Store& store, Bytes secret)
     : state_(std::make_unique<State>(store, std::move(secret))) {}
 
 RunReader::~RunReader() = default;
+
+void RunReader::note_write() { state_->note_write(); }
+
+RunReader::End RunReader::end_of_run_from(Lsn from) const { return state_->end_of_run_from(from); }
 
 Result<Run> RunReader::read(Lsn from) { return state_->read(from); }
 
@@ -173,6 +195,36 @@ Result<proto::Run> read_run(store::JournalReader& reader, Lsn from) {
     at = {record.end, record.hash};
   }));
   return run;
+}
+
+Result<proto::Run> join_runs(const proto::Tail& part, Lsn from) {
+  Lsn whole_until = from;
+  for (const proto::Run& run : part.runs()) {
+    if (run.is_whole()) whole_until = std::max(whole_until, end_of(run));
+  }
+  proto::Run joined;
+  joined.set_begin(std::to_underlying(from));
+  joined.set_is_whole(whole_until > from);
+  store::Boundary at{from};
+  for (const proto::Run& run : part.runs()) {
+    if (joined.is_whole() && at.lsn == whole_until) break;
+    auto voucher = run.vouchers().begin();
+    const auto take = [&](const store::Record& read, ByteView payload) -> Status {
+      if (voucher == run.vouchers().end()) return fail("the other neighbour lacks a voucher");
+      const std::uint64_t mark = *voucher++;
+      if (read.end <= from) return {};
+      if (read.begin != at.lsn) return fail("it fell behind what the other neighbour keeps");
+      const store::Record record =
+          store::encode_record(0, at, read.kind, read.extent, {payload, read.checksum},
+                               [&](ByteView bytes) { *joined.mutable_data() += bytes; });
+      at = {record.end, record.hash};
+      joined.add_vouchers(mark);
+      return {};
+    };
+    TRY(for_each_record(view_of(run), {Lsn{run.begin()}, run.hash()}, take));
+  }
+  if (at.lsn == from) return fail("the other neighbour lacks the records to copy");
+  return joined;
 }
 
 Status check_run(const Run& run) {

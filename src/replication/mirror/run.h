@@ -41,6 +41,14 @@ class RunReader {
  public:
   RunReader(const store::Store& store, Bytes secret);
   ~RunReader();
+  // Call when a write has been appended. A run ends with a write if it can, since a tail counts
+  // only as far as its last whole run.
+  void note_write();
+  struct End {
+    Lsn lsn{};
+    bool is_whole = false;
+  };
+  End end_of_run_from(Lsn from) const;  // Which is in the journal.
   // The next records after `from`, which is before head(). They last until the next call. Fails if
   // they have left memory.
   Result<Run> read(Lsn from);
@@ -53,6 +61,9 @@ class RunReader {
 // For records that have left memory. They get other hashes, and need vouch_for(). Blocks.
 Result<proto::Run> read_run(store::JournalReader& reader, Lsn from);
 Status vouch_for(proto::Run& run, const store::Store& store, const Bytes& secret);
+// One run of the records of `part` from `from` on, up to the end of its last whole run if it has
+// one. They get other hashes.
+Result<proto::Run> join_runs(const proto::Tail& part, Lsn from);
 inline Lsn end_of(const proto::Run& run) { return Lsn{run.begin() + run.data().size()}; }
 // Whether it is whole records that match their checksums.
 Status check_run(const Run& run);

@@ -79,9 +79,7 @@ void Tail::trim(Lsn lsn, Lsn durable) {
 Tail Tail::split_off(std::uint64_t bytes) {
   Tail front(shard(), id());
   front.summary_.set_begin(summary_.begin());
-  while (!runs_.empty() && runs_.front().end() <= end() && front.memory_bytes_ < bytes) {
-    front.push(pop());
-  }
+  while (!runs_.empty() && front.memory_bytes_ < bytes) front.push(pop());
   front.summary_.set_end(summary_.begin());
   front.received_ = begin();
   return front;

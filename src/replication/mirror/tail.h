@@ -20,7 +20,8 @@ class Tail {
   Status append(const Run& run);  // Checks it, and copies it.
   // Drops the runs that end by `lsn`. The shard's own disk has come as far as `durable`.
   void trim(Lsn lsn, Lsn durable);
-  // Moves its oldest runs, up to about `bytes` and not past end(), into a tail of their own.
+  // Moves its oldest runs, up to about `bytes`, into a tail of their own. That may take the
+  // beginning of a write, and leave begin() past end().
   Tail split_off(std::uint64_t bytes);
 
   void fence_under(const proto::ShardKey& key) { *summary_.mutable_fenced_under() = key; }

@@ -18,6 +18,8 @@ constexpr std::uint64_t kSheddingMemoryBytes = kMaxMemoryBytes + 4 * kMiB;
 constexpr const char* kPiecesSuffix = "-pieces";
 constexpr const char* kStarved = "its processor is starved";
 constexpr std::uint64_t kAmpleMemoryBytes = kMaxMemoryBytes / 2;  // Past it, runs go to files.
+constexpr std::uint64_t kPressedMemoryBytes =
+    kMaxMemoryBytes / 3 * 2;  // Past it, writers slow down.
 constexpr std::uint64_t kMostFencedMemoryBytes = kMaxMemoryBytes / 4 * 3;  // Past it, trails go.
 constexpr std::uint64_t kPiecesPerAmpleMemory = 12;
 constexpr std::uint64_t kMostFenceMarginBytes = 16 * kMiB;
@@ -71,6 +73,7 @@ TailKeeper::TailKeeper(env::Env env, std::string node, std::string folder,
       sweep_timer_(env.loop.timer([this] { sweep(); })),
       load_timer_(env.loop.timer([this] { load(); })),
       worker_(env.loop.worker("tails", env::Priority::kBackground)),
+      syncer_(env.loop.worker("tail-syncs", env::Priority::kBackground)),
       room_(env, *worker_, folder_ + "-probe", [this] { return bytes_to_fence(); }),
       callers_(env, {[this](const env::Peer& peer) {
                        return !peer.is_operator && site_nodes_.contains(peer.name);
@@ -269,6 +272,7 @@ void TailKeeper::on_pulse() {
     if (!kept.writer) continue;
     pulse_.keep_going();
     if (pulses_ % kPulsesPerSpaceCheck == 0) kept.tail->check_space();
+    kept.tail->sync_pieces(*syncer_);
     look_after(kept, false);
   }
   ++pulses_;
@@ -306,11 +310,15 @@ void TailKeeper::look_after(Kept& kept, bool is_pinged) {
   }
   const bool keeps_up = kept_up_at_ > env_.clock.steady() - kKeepingUpMemory;
   const bool is_first_complaint = !complaint.empty() && !std::exchange(kept.has_complained, true);
-  const bool has_changed = std::exchange(kept.keeps_up, keeps_up) != keeps_up;
+  const bool is_pressed = memory_bytes > kPressedMemoryBytes && kept.tail->awaits_disk();
+  const bool has_changed = kept.keeps_up != keeps_up || kept.is_pressed != is_pressed;
+  kept.keeps_up = keeps_up;
+  kept.is_pressed = is_pressed;
   if (!is_pinged && !is_first_complaint && !has_changed) return;
   proto::FromKeeper news;
   news.set_complaint(complaint);
   news.set_keeps_up(keeps_up);
+  news.set_is_pressed(is_pressed);
   news.set_is_pong(is_pinged);
   callers_.send(*kept.writer, wire::pack(news));
 }

@@ -70,6 +70,7 @@ class TailKeeper {
     // What the writer was told.
     bool has_complained = false;
     bool keeps_up = false;
+    bool is_pressed = false;
     Lsn last_seen{};
 
     bool has_grown();  // Since the last call.
@@ -122,6 +123,7 @@ class TailKeeper {
   std::unique_ptr<env::Timer> sweep_timer_;
   std::unique_ptr<env::Timer> load_timer_;
   std::unique_ptr<env::Worker> worker_;
+  std::unique_ptr<env::Worker> syncer_;  // Of pieces.
   FenceRoom room_;
   KeeperPort callers_;  // After the tails, which its lanes extend until it is destroyed.
   Lifetime lifetime_;

@@ -283,7 +283,7 @@ bool Frontend::prepare(Change& change) {
 
 void Frontend::append(Change& change, std::optional<cut::Ticket> ticket) {
   change.data.empty() ? store_->append_zero(change.extent) : store_->append_prepared();
-  if (guard_ != nullptr) guard_->time_write();
+  if (guard_ != nullptr) guard_->note_write();
   pending_.push_back({store_->head(), change.extent, ticket, std::move(change.done)});
 }
 

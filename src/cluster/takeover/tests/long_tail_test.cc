@@ -108,6 +108,31 @@ TEST_P(LongOutage, BothNeighboursMayLosePowerAfterTheSeal) {
   expect_no_write_lost();
 }
 
+TEST_P(LongOutage, AFenceTouchesFewPiecesOfALongTail) {
+  write(24);
+  site.traffic().stop();
+  site.run_for(1s);
+  ASSERT_GT(pieces_at(victim + 2), 100);
+  const std::string folder = fmt::format("tails-pieces/{:x}/", site.key(victim).tails(1).id());
+  std::set<std::string> touched;
+  fake::Disk& disk = site.machine(host(victim + 2)).disk();
+  disk.on_call([&](const std::string& path) {
+    if (path.contains(folder) && site.key(victim).state() != mirror::ShardKey::SEALED) {
+      touched.insert(path);
+    }
+  });
+  lose_victim();
+  disk.on_call([](const std::string&) {});
+  EXPECT_LT(touched.size(), 16);
+  for (const int neighbour : {victim + 1, victim + 2}) {
+    site.machine(host(neighbour)).disk().faults().keep_chance = 0;
+    site.machine(host(neighbour)).power_cut();
+    site.hosts().start(host(neighbour));
+  }
+  site.run_for(2s);
+  expect_no_write_lost();
+}
+
 TEST_P(LongOutage, LeavesNoPiecesOnceTheStandbyHasCaughtUp) {
   ASSERT_OK(site.recover());
   site.run_for(3s);

@@ -97,6 +97,23 @@ TEST_F(Intakes, AWrongDiskAnswersNoRead) {
   EXPECT_EQ(intake->respond(source->head_of(nullptr), {}).answer, "");
 }
 
+TEST_F(Intakes, AnUnfinishedWriteLeavesMemoryButIsNotHandedOut) {
+  const Frame small = next_frame(100);
+  intake->respond(small.head, small.body);
+  for (int i = 0; i < 8; ++i) store->append_write(store::kLog, 0, Bytes(256 * kKiB, 'x'));
+  for (Lsn from = small.end; from < store->head();) {
+    EXPECT_EQ(tail->summary().end(), std::to_underlying(small.end));
+    EXPECT_EQ(follow(begin, store->head()), small.end);
+    const mirror::Run run = source->run_from(from).value();
+    from = run.end();
+    intake->respond(source->head_of(&run), run.records);
+    tail->put_away(ledger.piece_bytes);
+    world.run_for(100ms);
+    EXPECT_LT(tail->memory_bytes(), 256 * kKiB);
+  }
+  EXPECT_EQ(follow(begin, store->head()), store->head());
+}
+
 // For ThreadSanitizer, above all.
 TEST_F(Intakes, TheLoopMovesTrimsAndReadsATailThatAnotherThreadExtends) {
   std::vector<Frame> frames;

@@ -56,6 +56,44 @@ TEST_F(Runs, AFlippedBitIsNeitherKeptNorHandedOn) {
   }
 }
 
+TEST_F(Runs, EndWithAWriteFarBeforeTheHead) {
+  RunReader reader(*store, "secret");
+  std::vector<Lsn> ends{store->head()};
+  for (const int records : {1, 3, 1}) {
+    for (int i = 0; i < records; ++i) store->append_write(kLog, 0, Bytes(160 * kKiB, 'x'));
+    reader.note_write();
+    ends.push_back(store->head());
+  }
+  for (Lsn from = ends.front(); from < store->head();) {
+    const mirror::Run run = reader.read(from).value();
+    from = run.end();
+    EXPECT_EQ(run.is_whole, std::ranges::count(ends, from) == 1);
+  }
+}
+
+TEST_F(Runs, AreJoinedFromAnyRecordWhateverTheirHashes) {
+  const Lsn last_whole = store->head();
+  store->append_note("the beginning of a write");
+  proto::Tail part;
+  for (Lsn from = store->tail(); from < store->head();) {
+    const Lsn to = store->boundary_within(from, store->head(), 130);
+    proto::Run& run = *part.add_runs();
+    run = read_run(*store->read_journal(from, to), from).value();
+    ASSERT_TRUE(vouch_for(run, *store, "secret"));
+    run.set_is_whole(to <= last_whole);
+    from = to;
+  }
+  EXPECT_EQ(end_of(join_runs(part, begin).value()), last_whole);
+  EXPECT_FALSE(join_runs(part, last_whole).value().is_whole());
+  EXPECT_FALSE(join_runs(part, store->head()));
+  part.mutable_runs()->rbegin()->set_is_whole(true);
+  const proto::Run joined = join_runs(part, begin).value();
+  EXPECT_TRUE(check_run(view_of(joined)));
+  EXPECT_EQ(view_of(joined).vouchers, RunReader(*store, "secret").read(begin).value().vouchers);
+  part.mutable_runs()->DeleteSubrange(1, 1);
+  EXPECT_FALSE(join_runs(part, begin));
+}
+
 TEST_F(Runs, RememberedVouchersEqualFreshOnesWhereverARunBegins) {
   std::mt19937 random(1);
   RunReader reader(*store, "secret");
