@@ -182,6 +182,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N147: the manual's restore of a backup exited 0 with a mix](bugs/backup-restores-a-mix.md)
 - [The backup's timer failed after a switchover, and skipped a night each spring](bugs/backups-timer.md)
 - [A faulty standby could abort a source node](bugs/bad-ack-aborted-the-source.md)
+- [A new standby copy that restarted had a wrong whole image (N284)](bugs/borrowed-cut-after-a-restart.md)
 - [With both promoted copies lost, a restore blanked what the deposed site still had](bugs/both-promoted-copies-lost.md)
 - [Three seconds of a full disk ended the oldest snapshot](bugs/briefly-full-disk-ends-a-snapshot.md)
 - [A disk that was only busy passed for one that hangs](bugs/busy-volumes-passed-for-a-hung-disk.md)

@@ -1,7 +1,7 @@
 # Four seeds that the oracle judged wrongly (N284)
 
 **Found by** a sweep of 4,000 seeds on 97ac73fe. Each was traced on that commit, and passed there with only the oracle changed.
-The sweep's fifth wrong seed was the product's fault.
+The sweep's fifth wrong seed was [the product's fault](borrowed-cut-after-a-restart.md).
 
 | Seeds | The oracle said | What happened | The check now | Test |
 |---|---|---|---|---|

@@ -315,7 +315,12 @@ Status KeptCuts::open(ship::KeptCuts& stored) {
     auto& [layer, has_marks] = found.cuts[kept.held().cut().name().number()];
     if (is_disk_error(layer)) TRY(layer);
     if (layer) {
-      add(kept, std::move(*layer));
+      // A borrowed layer leads back from where it was taken over, and the applier may be short of
+      // that. What it overwrites until then is no content of the cut.
+      const bool is_borrowed =
+          kept.held().lsn() == 0 && *layer && rule_holds("a-borrowed-layer-begins-at-its-seal");
+      const Lsn from = is_borrowed ? std::min((*layer)->covered(), store_.head()) : Lsn{};
+      add(kept, std::move(*layer), from);
       savers_.at(kept.held().cut().name().number())->set_has_marks(has_marks);
       *sound.Add() = kept;
     } else {

@@ -793,5 +793,39 @@ TEST_F(TwoImages, ALeaderOnASlowNetworkLeavesNoOtherHostBehind) {
   cluster.run_for(10ms);
 }
 
+class BorrowedCut : public TwoImages {
+ protected:
+  BorrowedCut() : TwoImages(with_a_journal_for_a_whole_copy(spanning_config(2))) {}
+
+  static config::Config with_a_journal_for_a_whole_copy(config::Config config) {
+    config.journal_size = 8 * kMiB;
+    return config;
+  }
+};
+
+// a-borrowed-layer-begins-at-its-seal
+TEST_F(BorrowedCut, OutlastsAPowerCutBeforeTheNewCopysFirstCheckpoint) {
+  const Images whole = lose("east-1");
+  cluster.traffic().stop();
+  cluster.hosts().wipe("west-0");
+  cluster.hosts().start("west-0");
+  fake::Machine& borrower = cluster.machine("west-0");
+  ASSERT_OK(cluster.await("the cut to be borrowed", [&] {
+    return read_held_cut(borrower.disk(), folder_of("s0"), cluster.hosts().parts().at("s0"),
+                         record().members().whole().cut())
+        .has_value();
+  }));
+  ASSERT_EQ(read_superblock(borrower.disk(), folder_of("s0"))->checkpoint().lsn(), 0U);
+  borrower.disk().faults().keep_chance = 0;
+  borrower.power_cut();
+  cluster.hosts().start("west-0");
+  cluster.run_for(15s);
+  lose_the_source();
+  cluster.machine("west-1").power_cut();
+  cluster.run_for(3s);
+  ASSERT_OK(promote(admin::Image::kWhole));
+  for (const auto& [part, image] : whole) EXPECT_TRUE(exported(part) == image) << part;
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
