@@ -1,10 +1,9 @@
 #include "node/lost_time.h"
 
-#include <cerrno>
-
 #include "base/rules.h"
 #include "env/whole_file.h"
 #include "mirror/checked_file.h"
+#include "node/lost_time.pb.h"
 
 namespace tidemark::node {
 namespace {
@@ -14,6 +13,7 @@ constexpr Nanos kPatience =
     400ms;  // For the first clock. A survey would soon call this node silent.
 // For the others, since the first may have been frozen together with this one.
 constexpr Nanos kShortPatience = 100ms;
+constexpr Nanos kSaveInterval = 1min;  // An older reading leaves more room for drift.
 constexpr Nanos kAnswerTick = 20ms;
 constexpr Nanos kPeersSlack = 50ms;
 constexpr Nanos kEtcdsTick = 1s;
@@ -33,6 +33,16 @@ bool LostTime::Reading::is_outrun_by(Nanos later_time, Nanos now, std::int64_t d
   return later_time - time > (now - at) + (now - at) / divisor;
 }
 
+bool LostTime::Track::follow(Nanos time, const Reading& next, Nanos now, std::int64_t divisor) {
+  const bool has_jumped = tightest.is_outrun_by(time, now, divisor);
+  if (has_jumped || !tightest.is_outrun_by(next.time, next.at, divisor) ||
+      !rule_holds("short-freezes-add-up")) {
+    tightest = next;
+  }
+  read_at = next.at;
+  return !has_jumped;
+}
+
 LostTime::LostTime(env::Env env, const config::Config& config, const config::Node& self)
     : env_(env),
       config_(config),
@@ -42,12 +52,54 @@ LostTime::LostTime(env::Env env, const config::Config& config, const config::Nod
       clocks_(env, config, self, std::bind_front(&LostTime::take, this)),
       timer_(env.loop.timer([this] { look(); })),
       answer_timer_(env.loop.timer([this] { answer(); })) {
-  const auto file = env::read_file(env.disk, path_, kKiB);
-  const auto content = file ? mirror::without_checksum(*file) : std::nullopt;
-  const auto moment = content ? wire::unpack<ship::proto::Moment>(Bytes(*content)) : std::nullopt;
-  if (moment && moment->boot_id() == env.clock.boot_id()) noticed_at_ = Nanos{moment->boot_ns()};
-  if (!moment && (file || file.error().code != ENOENT)) noticed_at_ = env.clock.boot();
+  load();
   timer_->set(0ns);
+}
+
+void LostTime::load() {
+  const auto file = env::read_file(env_.disk, path_, 64 * kKiB);
+  const auto content = file ? mirror::without_checksum(*file) : std::nullopt;
+  const auto stored = content ? wire::unpack<proto::LostTime>(Bytes(*content)) : std::nullopt;
+  if (!stored || stored->boot_id() != env_.clock.boot_id()) return;
+  noticed_at_ = Nanos{stored->doubted_until_ns()};
+  if (!stored->has_compared_at_ns()) return;
+  compared_at_ = Nanos{stored->compared_at_ns()};
+  auto track_of = [](const proto::LostTime::Reading& one) {
+    return Track{{Nanos{one.time_ns()}, Nanos{one.at_ns()}}, Nanos{one.at_ns()}};
+  };
+  for (const auto& [node, one] : stored->peers()) peers_[node] = {one.boot_id(), track_of(one)};
+  for (const auto& [index, one] : stored->members()) members_[index].track = track_of(one);
+}
+
+void LostTime::save() {
+  next_save_at_ = env_.clock.boot() + kSaveInterval;
+  proto::LostTime stored;
+  stored.set_boot_id(env_.clock.boot_id());
+  stored.set_doubted_until_ns(noticed_at_->count());
+  if (compared_at_) stored.set_compared_at_ns(compared_at_->count());
+  auto put = [](const Track& track, proto::LostTime::Reading& one) {
+    one.set_time_ns(track.tightest.time.count());
+    one.set_at_ns(track.tightest.at.count());
+  };
+  // The others would only show the last jump once more.
+  auto is_since_the_jump = [this](const Track& track) { return track.read_at >= noticed_at_; };
+  for (const auto& [node, peer] : peers_) {
+    if (!is_since_the_jump(peer.track)) continue;
+    put(peer.track, (*stored.mutable_peers())[node]);
+    stored.mutable_peers()->at(node).set_boot_id(peer.boot_id);
+  }
+  for (const auto& [index, member] : members_) {
+    if (!member.track || !is_since_the_jump(*member.track)) continue;
+    put(*member.track, (*stored.mutable_members())[index]);
+  }
+  if (!worker_) worker_ = env_.loop.worker("lost-time", env::Priority::kBackground);
+  // After a failure, the next run finds the same jump by the readings from before it.
+  worker_->run(
+      [&disk = env_.disk, path = path_,
+       content = mirror::with_checksum(stored.SerializeAsString())] {
+        std::ignore = env::replace_file(disk, path, content);
+      },
+      {});
 }
 
 LostTime::Reading LostTime::own_reading() const {
@@ -64,6 +116,7 @@ void LostTime::look() {
   timer_->set(kInterval);
   if (has_stepped()) note("its wall clock has jumped ahead");
   own_ = own_reading();
+  if (compared_at_ && env_.clock.boot() >= next_save_at_) save();
   clocks_.dial();
   // A question has just asked them, and would wait for these readings too.
   if (questions_.empty() || !clocks_.awaits(questions_.front().asked_at, kShortPatience)) {
@@ -96,12 +149,16 @@ void LostTime::ask_member(std::size_t index) {
     const Nanos asked_at = *std::exchange(member.asked_at, std::nullopt);
     if (!questions_.empty()) answer_timer_->set(0ns);
     if (!time) return;
-    const auto last = std::exchange(member.last, Reading{*time + kEtcdsTick, asked_at});
-    if (last && last->is_outrun_by(*time, env_.clock.boot(), kSlewDivisor)) {
+    const Reading next{*time + kEtcdsTick, asked_at};
+    const auto last_at = member.track.transform([](const Track& one) { return one.read_at; });
+    if (!member.track) {
+      member.track = {next, asked_at};
+      next_save_at_ = Nanos::min();
+    } else if (!member.track->follow(*time, next, env_.clock.boot(), kSlewDivisor)) {
       note("etcd's clock has jumped ahead");
     }
     if (!is_elsewhere) return;
-    if (last) cover(last->at, asked_at);
+    if (last_at) cover(*last_at, asked_at);
     if (!questions_.empty() && compared_at_ < questions_.back().asked_at) ask_member(index);
   };
   env_.etcd.read_clock(index, lifetime_.guard(on_time));
@@ -109,21 +166,30 @@ void LostTime::ask_member(std::size_t index) {
 
 void LostTime::take(const std::string& node, const ship::proto::Moment& moment, Nanos asked_at) {
   const Nanos time{moment.boot_ns()};
-  const bool is_known = peers_.contains(node) && peers_.at(node).boot_id == moment.boot_id();
-  const Reading last =
-      std::exchange(peers_[node], {moment.boot_id(), {time + kPeersSlack, asked_at}}).last;
-  if (!is_known) return clocks_.ask();
-  if (last.is_outrun_by(time, env_.clock.boot(), ship::kDriftDivisor / 2)) {
+  const Reading next{time + kPeersSlack, asked_at};
+  if (!peers_.contains(node) || peers_.at(node).boot_id != moment.boot_id()) {
+    peers_[node] = {moment.boot_id(), {next, asked_at}};
+    next_save_at_ = Nanos::min();
+    return clocks_.ask();
+  }
+  Track& track = peers_.at(node).track;
+  const Nanos last_at = track.read_at;
+  if (!track.follow(time, next, env_.clock.boot(), ship::kDriftDivisor / 2)) {
     note(fmt::format("the clock of {} has jumped ahead", node));
   }
-  cover(last.at, asked_at);
+  cover(last_at, asked_at);
   if (!questions_.empty()) answer_timer_->set(0ns);
 }
 
 // One clock on another machine has been read at both moments.
 void LostTime::cover(Nanos from, Nanos to) {
-  if (compared_at_ && *compared_at_ < from) note("no clock that it knew has run on");
-  compared_at_ = std::max(compared_at_.value_or(to), to);
+  const std::optional<Nanos> until =
+      std::exchange(compared_at_, std::max(compared_at_.value_or(to), to));
+  if (until && *until < from) note("no clock that it knew has run on");
+  if (until) return;
+  noticed_at_ =
+      std::max(noticed_at_.value_or(from), from);  // No clock vouches for anything earlier.
+  save();
 }
 
 bool LostTime::awaits_a_member() const {
@@ -152,15 +218,8 @@ void LostTime::answer() {
 void LostTime::note(const std::string& cause) {
   env_.log.warn("{}: this machine may have been frozen", cause);
   noticed_at_ = env_.clock.boot();
-  if (!worker_) worker_ = env_.loop.worker("lost-time", env::Priority::kBackground);
-  const Bytes moment = ship::moment_of(env_.clock, *noticed_at_).SerializeAsString();
-  worker_->compute(
-      [&disk = env_.disk, path = path_, content = mirror::with_checksum(moment)] {
-        return env::replace_file(disk, path, content);
-      },
-      [this](const Status& saved) {
-        if (!saved) env_.log.warn("{}", saved.error().message);
-      });
+  save();
+  next_save_at_ = *noticed_at_ + kInterval;  // With the next readings.
 }
 
 std::optional<Nanos> LostTime::doubted_from(Nanos asked_at) const {

@@ -3,9 +3,9 @@
 // Loop thread only.
 //
 // Invariant: an age stands only if another machine's clock has been read since the question, and
-// nothing has jumped within that age. A wall clock may also step for other reasons. So this
-// measures nothing: it only puts ages in doubt. The last jump is kept in a file, as ages outlast
-// the process.
+// such readings span that age without a jump. A wall clock may also step for other reasons. So this
+// measures nothing: it only puts ages in doubt. The last jump and the readings are kept in a file,
+// as ages outlast the process.
 #pragma once
 
 #include <list>
@@ -36,12 +36,19 @@ class LostTime {
     // The two clocks' speeds differ by at most one part in `divisor`.
     bool is_outrun_by(Nanos later_time, Nanos now, std::int64_t divisor) const;
   };
+  struct Track {
+    Reading tightest;  // Since the last jump, so that short freezes add up.
+    Nanos read_at{};
+
+    // False if that clock, which showed `time` and under `next`, has jumped ahead.
+    bool follow(Nanos time, const Reading& next, Nanos now, std::int64_t divisor);
+  };
   struct Peer {
     std::uint64_t boot_id = 0;
-    Reading last;
+    Track track;
   };
   struct Member {
-    std::optional<Reading> last;
+    std::optional<Track> track;
     std::optional<Nanos> asked_at;  // Until it answers.
   };
   struct Question {
@@ -49,6 +56,8 @@ class LostTime {
     Callback<> done;
   };
 
+  void load();
+  void save();
   void look();
   void ask_members();
   void ask_member(std::size_t index);
@@ -66,6 +75,7 @@ class LostTime {
   std::string path_;
   std::optional<Nanos> noticed_at_;
   std::optional<Nanos> compared_at_;  // With a clock on another machine.
+  Nanos next_save_at_ = Nanos::min();
   Reading own_;
   std::map<std::string, Peer> peers_;
   std::map<std::size_t, Member> members_;

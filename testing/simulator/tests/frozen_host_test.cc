@@ -200,5 +200,69 @@ TEST(FrozenInTurn, EverySourceHostDatesItsBacklogEarlyEnough) {
   freeze_with_a_backlog(cluster, cluster.config().nodes_of("east"));
 }
 
+class FrozenStandby : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(cluster.start(kLight));
+    ASSERT_OK(cluster.catch_up());
+    cluster.run_for(2s);
+    cluster.network().partition("east", "west");
+  }
+  void freeze(const std::string& node, Nanos time) {
+    cluster.machine(node).pause();
+    cluster.machine(node).clock().freeze(time);
+    cluster.run_for(time);
+    cluster.machine(node).resume();
+  }
+  void start_all() {
+    for (const std::string& node : nodes) cluster.hosts().start(node);
+    cluster.run_for(8s);
+  }
+  std::optional<Nanos> lag() { return cluster.fresh_status("west").lag; }
+
+  Cluster cluster{1, kTwoShards};
+  const std::vector<std::string> nodes = cluster.config().nodes_of("west");
+};
+
+TEST_F(FrozenStandby, UnderstatesNoLagThoughItsNodesWereStoppedMeanwhile) {
+  for (const std::string& node : nodes) {
+    cluster.machine(node).kill();
+    cluster.machine(node).clock().freeze(1min);
+  }
+  cluster.run_for(1min);
+  start_all();
+  EXPECT_GE(lag().value_or(1h), 68s);
+}
+
+TEST_F(FrozenStandby, NorIfItHasNoReadingFromBeforeThat) {
+  for (const std::string& node : nodes) {
+    cluster.machine(node).kill();
+    ASSERT_OK(cluster.machine(node).disk().remove("/data/lost-time"));
+    cluster.machine(node).clock().freeze(1min);
+  }
+  cluster.run_for(1min);
+  start_all();
+  EXPECT_GE(lag().value_or(1h), 68s);
+}
+
+TEST_F(FrozenStandby, StillHasALagAfterAStopWithoutAFreeze) {
+  for (const std::string& node : nodes) cluster.machine(node).kill();
+  cluster.run_for(1min);
+  start_all();
+  EXPECT_LT(lag().value_or(1h), 70s);
+}
+
+// short-freezes-add-up
+TEST_F(FrozenStandby, UnderstatesNoLagAfterManyFreezesThatAreEachTooShortToNotice) {
+  const Nanos began = cluster.world().now();
+  for (const std::string& node : nodes) {
+    for (int count = 0; count < 40; ++count) {
+      freeze(node, 40ms);
+      cluster.run_for(600ms);
+    }
+  }
+  EXPECT_GE(lag().value_or(1h), cluster.world().now() - began);
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
