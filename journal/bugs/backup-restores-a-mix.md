@@ -22,4 +22,4 @@ The service's version rose with the new order. At first it did not: a node of 0.
 
 **Tests.** `tests/recovery/test_restore_backup.py`, and the manual's command in `test_postgresql_and_dovecot_recover_from_a_chain_in_a_new_group`.
 
-**Left.** A backup of an earlier release has no list, so rot and swapped files go unnoticed there. With `--without-standby`, a stand-in can ship writes before the standby has heard of the hold.
+**Left.** A backup of an earlier release has no list, so rot and swapped files go unnoticed there.

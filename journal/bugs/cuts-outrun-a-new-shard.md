@@ -64,7 +64,7 @@ The wait beside a dead host, which sank the first attempt, has a second way out:
 
 **Cost.** Such a volume is refused while the kin's host and one of its standby copies are both out of reach. The rest of its database is on that host.
 
-**Not covered.** A reload that only renames a volume's `database` joins two that already serve. Until the standby has that config it takes them for two, as it did before.
+**Covered later.** A reload that only renames a volume's `database` [joins two that already serve](joined-databases.md).
 
 **Tests.** `OldShard.*`. `NewKin.WaitsForAHostThatMissedTheReload` now also keeps the kin's standby copy out of reach, which would end its wait.
 `NewShard.*` once failed on a cut from before the reload that was still on its way, and now lets those pass. With the hello's check taken out, two phases of each still fail.

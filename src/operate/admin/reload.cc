@@ -4,9 +4,11 @@
 #include <ranges>
 
 #include "admin/consent.h"
+#include "admin/joined_databases.h"
 #include "admin/reload_turns.h"
 #include "admin/signed_epoch.h"
 #include "admin/snapshot_losses.h"
+#include "base/rules.h"
 #include "group/cut_off.h"
 #include "group/lines.h"
 #include "group/placement.h"
@@ -69,6 +71,7 @@ class Reload {
     TRY(unchanged(keep_copies()));
     TRY(unchanged(rehearse_patiently()));
     TRY(unchanged(check_adopters()));
+    TRY(unchanged(check_joined_copies_answer(rehearsed_)));
     TRY(unchanged(sign_the_epoch()));
     TRY(unchanged(group::check_fits_etcd(next_edition())));
     TRY(unchanged(check_idle_shards_files(etcd)));
@@ -230,6 +233,7 @@ class Reload {
             "{} runs an earlier release, which would move copies for this: upgrade it first", node);
       }
     }
+    note_joined_databases(running->config);
     return {};
   }
 
@@ -557,6 +561,32 @@ class Reload {
     return leaving;
   }
 
+  // Only its config tells the standby that it must not promote one part without the other.
+  void note_joined_databases(const config::Config& before) {
+    if (wire::awaits_rejoin(before_.at(source_).highest, source_) ||
+        !rule_holds("join-databases-only-with-the-standby")) {
+      return;
+    }
+    for (const std::string& shard : shards_of_joined_databases(before, config_)) {
+      for (const std::string& node : config_.copies_of(config_.shards.at(shard), standby_)) {
+        // One that this reload adds starts with the config.
+        if (before.nodes.contains(node)) copies_of_joined_.insert(node);
+      }
+    }
+  }
+
+  Status check_joined_copies_answer(const Replies& replies) const {
+    for (const std::string& node : copies_of_joined_) {
+      if (replies.contains(node)) continue;
+      return fail(
+          "the file joins databases of several shards, and {} does not answer. Until it has the "
+          "config, a promotion could serve one part alone. Bring it back, or drain it, and run "
+          "this again",
+          node);
+    }
+    return {};
+  }
+
   std::uint64_t newest_cut() const {
     std::uint64_t newest = 0;
     for (const auto& [node, answer] : before_.at(source_).nodes) {
@@ -732,6 +762,7 @@ class Reload {
                              [&](const auto& one) { return site_of(one.first) == source_; })) {
       return fail("no node of site {} answers any more: run this again", source_);
     }
+    TRY(check_joined_copies_answer(replies));
     std::vector<std::string> silent;
     for (const auto& [name, node] : config_.nodes) {
       if (!replies.contains(name)) silent.push_back(name);
@@ -774,6 +805,7 @@ class Reload {
   Replies rehearsed_;
   std::set<std::string> changes_;
   std::set<std::string> removals_;
+  std::set<std::string> copies_of_joined_;  // The standby's nodes that must get the config.
   group::Removals removed_;
   group::Rosters kept_;
   Bytes signed_epoch_;

@@ -98,5 +98,24 @@ TEST_F(OldShard, AwaitsNoDeadHostOnceAllItsStandbyCopiesHaveTheConfig) {
   EXPECT_TRUE(comes_to_open());
 }
 
+// join-databases-only-with-the-standby
+TEST(JoinedDatabases, AreRefusedUntilTheStandbyCanHearOfIt) {
+  Cluster cluster(1, {.east_nodes = 2, .shards = 2, .mirrors = config::Mirrors::kOff});
+  ASSERT_OK(cluster.start(kLight));
+  ASSERT_OK(cluster.catch_up());
+  cluster.run_for(3s);
+  cluster.network().partition("east", "west");
+  config::Config file = cluster.config();
+  for (config::Volume& volume : file.shards.at("s1").volumes) volume.database = "s0";
+  cluster.edit(file);
+  admin::Desk desk(cluster.console("east").env(), file, await_in(cluster.world()),
+                   [](const std::string&) {});
+  const Status refused = cluster.hosts().reload(desk);
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::StartsWith("nothing was changed: the file joins"));
+  cluster.network().heal_all();
+  EXPECT_OK(cluster.hosts().reload(desk));
+}
+
 }  // namespace
 }  // namespace tidemark::simulator
