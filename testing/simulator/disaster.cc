@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "simulator/held_copy.h"
+
 namespace tidemark::simulator {
 namespace {
 
@@ -23,7 +25,24 @@ void destroy_source(Mayhem& m) {
   m.cluster.world().etcd(site).faults().down = true;
 }
 
-Status await_every_part(Mayhem& m, const std::string& site) {
+// A harmed disk excuses nothing while a sound one has the whole image of each part.
+bool may_have_lost_its_image(Mayhem& m, const std::string& site) {
+  if (!m.has_harmed_disk(site)) return false;
+  const Hosts& hosts = m.cluster.hosts();
+  const Oracle& oracle = m.cluster.oracle();
+  const config::Config config = hosts.held_config(site);
+  const Parts parts = parts_of(config);
+  return !std::ranges::all_of(std::views::values(parts), [&](const Part& part) {
+    auto has_it = [&](const std::string& node) {
+      return !hosts.is_harmed(node) &&
+             read_held_cut(hosts.machine(node).disk(), folder_of(part.shard), part,
+                           oracle.name_of_cut(oracle.whole_cut()));
+    };
+    return std::ranges::any_of(config.copies_of(config.shards.at(part.shard), site), has_it);
+  });
+}
+
+Status await_every_part(Mayhem& m, const std::string& site, bool is_excused) {
   Cluster& cluster = m.cluster;
   const status::Coverage& coverage = cluster.console(site).status().coverage;
   auto is_settled = [&](const Part& part) {
@@ -37,7 +56,7 @@ Status await_every_part(Mayhem& m, const std::string& site) {
   const auto parts = std::views::values(cluster.hosts().parts());
   for (const Part& part : parts) cluster.traffic().client(site, part.name).come_back();
   cluster.run_for(500ms);  // For the parts that need not serve.
-  if (m.has_harmed_disk(site)) return cluster.oracle().verdict();
+  if (is_excused) return cluster.oracle().verdict();
   return cluster.await("every volume to serve at " + site,
                        [&] { return std::ranges::all_of(parts, is_settled); });
 }
@@ -65,9 +84,10 @@ Status await_promotable(Cluster& cluster, const std::string& site, bool has_an_i
 Status survive_a_disaster(Mayhem& m) {
   Cluster& cluster = m.cluster;
   const std::string site = cluster.standby();
-  bool has_an_image =
-      m.handover.is_done() && cluster.oracle().committed_cut() != 0 && !m.has_harmed_disk(site);
+  bool has_an_image = m.handover.is_done() && cluster.oracle().committed_cut() != 0;
   destroy_source(m);
+  const bool is_excused = may_have_lost_its_image(m, site);
+  has_an_image &= !is_excused;
   for (const std::string& node : cluster.config().nodes_of(site)) {
     if (cluster.hosts().may_fail(node)) cluster.hosts().start(node);
     // One that is half added or half removed must then rule an earlier promotion out.
@@ -86,7 +106,7 @@ Status survive_a_disaster(Mayhem& m) {
     console.begin_promotion(
         false, gone, is_last_resort ? admin::Image::kBeforeRejoin : admin::Image::kCommitted);
     TRY(cluster.await("the promotion's end", [&] { return !console.is_busy(); }, 120s));
-    if (console.outcome()) return await_every_part(m, site);
+    if (console.outcome()) return await_every_part(m, site, is_excused);
     if (console.outcome().error().message.contains("add --without-node")) {
       for (const std::string& node : cluster.config().nodes_of(site)) {
         if (!cluster.machine(node).is_running()) gone.insert(node);
@@ -101,7 +121,7 @@ Status survive_a_disaster(Mayhem& m) {
     cluster.run_for(1s);
   }
   TRY(cluster.oracle().verdict());
-  return is_promotable && !m.has_harmed_disk(site) ? console.outcome() : Status{};
+  return is_promotable && !is_excused ? console.outcome() : Status{};
 }
 
 }  // namespace tidemark::simulator
