@@ -236,6 +236,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A trial's folder fenced a group whose etcd had only just started](bugs/folder-is-listed-late.md)
 - [An idle shard was handed over after etcd forgot that it had gone alone](bugs/forgotten-going-alone.md)
 - [A forgotten handover took answered writes away if the heir had changed](bugs/forgotten-handover-and-a-changed-heir.md)
+- [The lag was too small after freezes that no reading spanned (U7)](bugs/freezes-that-went-unseen.md)
 - [A leader that had been frozen handed a shard over on a broken seal](bugs/frozen-leader-hands-over.md)
 - [An owner that was frozen with its clocks answered stale reads](bugs/frozen-owner-answers-stale-reads.md)
 - [N149: a full disk ended named snapshots](bugs/full-disk-ends-a-snapshot.md)
@@ -286,6 +287,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An incremental backup reads empty space](bugs/incremental-backup-reads-holes.md)
 - [`init` gave a site of one or two hosts a single etcd member (U1, K10, U8)](bugs/init-gave-a-small-site-one-etcd-member.md)
 - [`systemctl isolate` stops the engines for good (N87)](bugs/isolate-stops-the-engines.md)
+- [Two mixed images that the journal had left open (U11)](bugs/joined-databases.md)
 - [A journal that shared its blocks failed writes on a full disk (N36)](bugs/journal-shares-its-blocks.md)
 - [K1: a flipped bit is served, and copied over the good copies](bugs/k01-rot-is-served.md)
 - [K2: an old, blank or deleted volume file passes as current](bugs/k02-old-volume-file.md)
@@ -504,6 +506,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A rollback is refused past a volume that 0.2.0 added (N138, open)](bugs/rollback-past-an-older-addition.md)
 - [A rollback exited 0, and left blocks that a trusted file had got wrong (N144)](bugs/rollback-skips-disputed-blocks.md)
 - [A rollback went to another point than the one that was meant](bugs/rollback-takes-another-point.md)
+- [A rollback of a withheld database kept nothing of it (U14)](bugs/rollback-without-an-undo.md)
 - [A rollback's room is counted, and not set aside](bugs/room-for-a-rollback.md)
 - [S1: uneven syncs at the standby choked the link](bugs/s01-uneven-standby-syncs.md)
 - [S2, R4i: by default, mirrors were given up for being slow](bugs/s02-mirrors-given-up.md)

@@ -8,6 +8,7 @@
 #include "node/layouts.h"
 #include "node/new_volume_wait.h"
 #include "node/promoted_place.h"
+#include "rejoin/overwritten.h"
 #include "status/problem_code.h"
 #include "wire/images.h"
 #include "wire/members.h"
@@ -19,6 +20,13 @@ using admin::proto::ShardStatus;
 using restore::Standing;
 
 constexpr const char* kStopping = "the node is stopping";
+
+restore::Service::Keep keeper_for_a_rollback(Copy& copy, const std::string& volume) {
+  auto overwritten = std::make_unique<rejoin::Overwritten>(
+      copy.env.disk, copy.disk.store(), copy.disk.folder(), copy.epoch(),
+      *ship::find_volume(copy.disk.state().layout(), volume), restore::kSpareBytes);
+  return std::bind_front(&rejoin::Overwritten::keep, std::move(overwritten));
+}
 
 status::Code code_of(StopReason reason) {
   if (lacks_writes(reason)) return status::Code::kDiskLost;
@@ -563,47 +571,48 @@ Result<standby::Replica*> Shard::replica_for_door() {
 
 restore::Service::Events Shard::restore_events() {
   using Volumes = restore::Service::Volumes;
-  return {
-      .standing =
-          [this] {
-            Standing now = standing();
-            if (now.phase() == Standing::LOST && config.replicate) {
-              now.set_host(events.source().host());
-            }
-            return now;
-          },
-      .held = [this] { return half_restored(disk.state().layout()); },
-      .hold =
-          [this](const Volumes& volumes, const ship::Rollbacks& rollbacks, Callback<> done) {
-            as<Serving>()->volumes().hold_for_restore(volumes, rollbacks, std::move(done));
-          },
-      .release =
-          [this](const Volumes& volumes, bool withholds, Callback<> done) {
-            as<Serving>()->volumes().release_from_restore(volumes, withholds, std::move(done));
-          },
-      .prepare = [this](Callback<Status> done) { as<Stopped>()->rebuild(std::move(done)); },
-      .take =
-          [this](VolumeId volume) {
-            if (as<Stopped>() != nullptr) {
-              as<Stopped>()->frontend().withdraw(volume);
-              return as<Stopped>()->frontend().open(volume);
-            }
-            as<Serving>()->volumes().withdraw(volume);
-            return as<Serving>()->frontend().open(volume);
-          },
-      .store = [this]() -> store::Store& { return disk.store(); },
-      .revive =
-          [this](const restore::proto::Finish& order, Callback<Status> done) {
-            logged_stop_.clear();
-            as<Stopped>()->revive(order, std::move(done));
-          },
-      .committed = [this]() -> auto& { return *disk.state().mutable_carried(); },
-      .commit =
-          [this](const std::vector<std::string>& names, Callback<> done) {
-            as<Serving>()->volumes().commit_carry_back(names, std::move(done));
-          },
-      .keeper = [this] { return disk.keep_for_carry_back(); },
-      .layout = [this]() -> auto& { return disk.state().layout(); }};  // namespace tidemark::node
+  return {.standing =
+              [this] {
+                Standing now = standing();
+                if (now.phase() == Standing::LOST && config.replicate) {
+                  now.set_host(events.source().host());
+                }
+                return now;
+              },
+          .held = [this] { return half_restored(disk.state().layout()); },
+          .hold =
+              [this](const Volumes& volumes, const ship::Rollbacks& rollbacks, Callback<> done) {
+                as<Serving>()->volumes().hold_for_restore(volumes, rollbacks, std::move(done));
+              },
+          .release =
+              [this](const Volumes& volumes, bool withholds, Callback<> done) {
+                as<Serving>()->volumes().release_from_restore(volumes, withholds, std::move(done));
+              },
+          .prepare = [this](Callback<Status> done) { as<Stopped>()->rebuild(std::move(done)); },
+          .take =
+              [this](VolumeId volume) {
+                if (as<Stopped>() != nullptr) {
+                  as<Stopped>()->frontend().withdraw(volume);
+                  return as<Stopped>()->frontend().open(volume);
+                }
+                as<Serving>()->volumes().withdraw(volume);
+                return as<Serving>()->frontend().open(volume);
+              },
+          .store = [this]() -> store::Store& { return disk.store(); },
+          .revive =
+              [this](const restore::proto::Finish& order, Callback<Status> done) {
+                logged_stop_.clear();
+                as<Stopped>()->revive(order, std::move(done));
+              },
+          .committed = [this]() -> auto& { return *disk.state().mutable_carried(); },
+          .commit =
+              [this](const std::vector<std::string>& names, Callback<> done) {
+                as<Serving>()->volumes().commit_carry_back(names, std::move(done));
+              },
+          .keeper = [this] { return disk.keep_for_carry_back(); },
+          .layout = [this]() -> auto& { return disk.state().layout(); },
+          .rollback_keeper =
+              std::bind_front(keeper_for_a_rollback, std::ref(static_cast<Copy&>(*this)))};
 }
 
 Standing Shard::standing() const {

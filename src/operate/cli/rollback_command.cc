@@ -94,6 +94,11 @@ void describe(const restore::RollbackOrder& order, const RollbackPlan& plan) {
     if (const auto undo = plan.undo.find(database); undo != plan.undo.end()) {
       fmt::print("To undo it, within {} days: tidemark rollback {} --to {}\n",
                  restore::kRollbackSnapshotLife / 24h, database, undo->second);
+    } else if (!plan.interrupted.contains(database)) {
+      fmt::print(
+          "No snapshot can keep what {} holds now. What is overwritten is set aside in "
+          "DATA_DIR/shards/SHARD/salvage, which needs that much room.\n",
+          database);
     } else {
       fmt::print("No snapshot can keep what {} holds now, so THIS CANNOT BE UNDONE.\n", database);
     }

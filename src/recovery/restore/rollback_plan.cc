@@ -29,6 +29,7 @@ Status ask_owner(admin::Desk& desk, RollbackPart& part, RollbackPlan& plan) {
   }
   plan.awaits_rejoin = standing.awaits_rejoin();
   part.journal_end = reply->journal_end();
+  part.sets_aside_without_undo = standing.sets_aside_without_undo();
   for (const config::Volume& volume : part.volumes) {
     const ship::proto::Volume* seen = ship::find_volume(standing.layout(), volume.name);
     if (seen == nullptr)
@@ -143,6 +144,18 @@ Status check_none_was_removed(admin::Desk& desk, const RollbackOrder& order,
   return {};
 }
 
+Status check_keeps_the_present(const RollbackPlan& plan, const RollbackPart& part) {
+  for (const config::Volume& volume : part.volumes) {
+    if (part.sets_aside_without_undo || plan.whole.contains(volume.database) ||
+        plan.interrupted.contains(volume.database)) {
+      continue;
+    }
+    return fail("{} runs a release that would keep nothing of what {} holds now: upgrade it",
+                part.node, volume.database);
+  }
+  return {};
+}
+
 }  // namespace
 
 Status find_parts(admin::Desk& desk, const RollbackOrder& order, RollbackPlan& plan) {
@@ -223,6 +236,7 @@ Status plan_rollback(admin::Desk& desk, const RollbackOrder& order, RollbackPlan
   TRY(keep_finished_volumes(desk, plan));
   for (RollbackPart& part : plan.parts) TRY(take_sizes(desk, *undoing, part, plan));
   std::erase_if(plan.parts, [](const RollbackPart& part) { return part.volumes.empty(); });
+  for (const RollbackPart& part : plan.parts) TRY(check_keeps_the_present(plan, part));
   for (RollbackPart& part : plan.parts) TRY(measure(desk, plan.target, part));
   return {};
 }

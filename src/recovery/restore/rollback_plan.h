@@ -23,7 +23,8 @@ struct RollbackPart {
   std::vector<config::Volume> volumes;              // With their sizes in the snapshot.
   std::map<std::string, ship::proto::Volume> seen;  // The same, as that node told of them.
   std::uint64_t journal_end = 0;
-  std::string copy;  // That has read all that differs, and will send it.
+  bool sets_aside_without_undo = false;  // As in that node's standing.
+  std::string copy;                      // That has read all that differs, and will send it.
   std::uint64_t differing_bytes = 0;
   std::uint64_t hole_bytes = 0;    // Of those, where the volumes now have zeroes.
   std::uint64_t erased_bytes = 0;  // Of those, beyond the sizes in the snapshot.

@@ -31,6 +31,16 @@ std::string origin_of(const proto::Begin& order) {
   return rollback.backup().empty() ? "snapshot " + rollback.to() : "backup " + rollback.backup();
 }
 
+// Empty `data` stands for zeroes.
+void put(nbd::Export& volume, const Extent& extent, ByteView data, Callback<Status> done) {
+  if (data.empty()) return volume.zero(extent.offset, extent.length, false, std::move(done));
+  const std::uint64_t most = volume.max_write_bytes();
+  const auto one_done = join((data.size() + most - 1) / most, std::move(done));
+  for (std::uint64_t at = 0; at < data.size(); at += most) {
+    volume.write(extent.offset + at, data.substr(at, most), false, one_done);
+  }
+}
+
 std::unexpected<Error> changed() { return fail("it has changed since the command looked at it"); }
 
 }  // namespace
@@ -120,6 +130,7 @@ void Service::end_session(Session& session) {
   session.halted.clear();
   session.open_writes = 0;
   session.exports.clear();
+  session.keepers.clear();
   session.receiver.reset();
   if (!has_command()) waiting_.close();
 }
@@ -248,6 +259,13 @@ Status Service::begin(Asker asker, const proto::Begin& order) {
         if (ready) receive(*asker.session, order);
         reply(asker, ready);
       };
+      for (const auto& [name, rollback] : order.rollbacks()) {
+        if (rollback.to().empty() || !rollback.undo().empty() || !taken.contains(volume_id(name)) ||
+            !rule_holds("set-aside-what-has-no-undo")) {
+          continue;
+        }
+        asker.session->keepers[volume_id(name)] = events_.rollback_keeper(name);
+      }
       if (!order.rollbacks().empty()) return touch(asker, order);
       asker.session->is_carrying ? waiting_.open(asker.session->sizes(), on_ready) : on_ready({});
     };
@@ -282,14 +300,13 @@ ship::VolumeSizes Service::Session::sizes() const {
   return sizes;
 }
 
-void Service::Session::write(const Extent& extent, ByteView data, Callback<Status> done) const {
-  nbd::Export& volume = *exports.at(extent.volume);
-  if (data.empty()) return volume.zero(extent.offset, extent.length, false, std::move(done));
-  const std::uint64_t most = volume.max_write_bytes();
-  const auto one_done = join((data.size() + most - 1) / most, std::move(done));
-  for (std::uint64_t at = 0; at < data.size(); at += most) {
-    volume.write(extent.offset + at, data.substr(at, most), false, one_done);
-  }
+void Service::Session::write(const Extent& extent, ByteView data, Callback<Status> done) {
+  const auto keep = keepers.find(extent.volume);
+  if (keep == keepers.end()) return put(*exports.at(extent.volume), extent, data, std::move(done));
+  keep->second(extent, [volume = exports.at(extent.volume), extent, data = Bytes(data),
+                        done = std::move(done)](const Status& kept) mutable {
+    kept ? put(*volume, extent, data, std::move(done)) : done(kept);
+  });
 }
 
 void Service::receive(Session& session, const proto::Begin& order) {
@@ -332,7 +349,7 @@ Status Service::finish(Asker asker, const proto::Finish& order) {
     end_session(*asker.session);
     reply(asker, finished);
   };
-  const auto volumes = std::exchange(asker.session->exports, {});
+  const auto volumes = asker.session->exports;
   const auto ids = std::views::keys(volumes);
   auto on_flushed = [this, asker, on_finished, order,
                      whole = Volumes(ids.begin(), ids.end())](const Status& flushed) {
@@ -350,7 +367,7 @@ Status Service::finish(Asker asker, const proto::Finish& order) {
   for (const auto& [name, size] : order.sizes()) sizes[volume_id(name)] = size;
   for (const auto& [id, volume] : volumes) {
     const std::uint64_t size = sizes.contains(id) ? sizes.at(id) : volume->size();
-    size < volume->size() ? volume->zero(size, volume->size() - size, false, one_done)
+    size < volume->size() ? asker.session->write({id, size, volume->size() - size}, {}, one_done)
                           : one_done(Status{});
   }
   return {};
@@ -501,6 +518,7 @@ void Service::reply(Asker asker, const Status& outcome, proto::Reply message) {
       if (mark != events_.committed().end()) standing.mutable_committed()->insert(*mark);
     }
     *standing.mutable_layout() = events_.layout();
+    standing.set_sets_aside_without_undo(true);
     for (const ship::proto::Volume& volume : events_.layout().volumes()) {
       if (is_halted(volume_id(volume.name()))) standing.add_halted(volume.name());
       const ship::Rollback* rollback = ship::rollback_of(volume);

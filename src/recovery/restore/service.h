@@ -24,6 +24,7 @@ namespace tidemark::restore {
 class Service {
  public:
   using Volumes = std::set<VolumeId>;
+  using Keep = Callback<Extent, Callback<Status>>;
   struct Events {
     std::move_only_function<Standing()> standing;
     std::function<Volumes()> held;
@@ -44,6 +45,7 @@ class Service {
     // What it gives sets the present content of extents aside.
     std::function<Callback<std::vector<Extent>, Callback<Status>>()> keeper;
     std::function<const ship::proto::Layout&()> layout;
+    std::function<Keep(const std::string&)> rollback_keeper;  // As `keeper`, of a held volume.
   };
 
   Service(env::Env env, const config::Shard& shard, const std::string& folder, Events events);
@@ -63,11 +65,12 @@ class Service {
     bool is_carrying = false;
     std::size_t open_writes = 0;
     std::map<VolumeId, std::shared_ptr<nbd::Export>> exports;  // Between its Begin and its Finish.
+    std::map<VolumeId, Keep> keepers;  // Of those that a rollback has no undo of.
     std::unique_ptr<ship::TransferReceiver> receiver;
     Lifetime life;
 
     ship::VolumeSizes sizes() const;
-    void write(const Extent& extent, ByteView data, Callback<Status> done) const;
+    void write(const Extent& extent, ByteView data, Callback<Status> done);
   };
   struct Asker {
     wire::CallerId caller{};

@@ -3,6 +3,7 @@
 
 #include "inspect/site_drill.h"
 #include "restore/tests/damaged.h"
+#include "simulator/way_back.h"
 
 namespace tidemark::restore {
 namespace {
@@ -427,6 +428,57 @@ TEST(RollbackOverlap, APointOfAWithheldMixStaysUnusableAfterTheAttach) {
   ASSERT_OK(rig.attach());
   rig.run_for(3s);
   EXPECT_THAT(refusal_of(rig.run(inspect::PointName{mixed})), HasSubstr("not protected then"));
+}
+
+// The withheld database of a promoted site, whose old source is gone.
+class WithheldRollback : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_OK(rig.prepare());
+    rig.run_for(1s);
+    ASSERT_OK(promote_without_the_database(rig));
+  }
+
+  fake::Disk& disk_of(const std::string& shard) {
+    return rig.cluster().machine(rig.cluster().desk().look("west").node_of_shard.at(shard)).disk();
+  }
+  // The target, with what was set aside laid over it.
+  Bytes undone(const std::string& volume) {
+    const std::string shard = volume.substr(0, 2);
+    const std::string salvage = simulator::folder_of(shard) + "/salvage/";
+    const auto folders = disk_of(shard).list(salvage.substr(0, salvage.size() - 1));
+    if (!folders || folders->size() != 1) return "";
+    return simulator::with_changes(disk_of(shard), salvage + folders->front(),
+                                   rig.hosts().parts().at(volume == "s1.log" ? "s1" : volume),
+                                   rig.good.at(volume));
+  }
+
+  Damaged rig{9};
+};
+
+// set-aside-what-has-no-undo
+TEST_F(WithheldRollback, SetsAsideWhatItOverwrites) {
+  ASSERT_OK(rig.run("good"));
+  ASSERT_TRUE(rig.last_plan.undo.empty());
+  rig.restart("west");
+  for (const char* volume : kVolumes) EXPECT_TRUE(undone(volume) == rig.damaged.at(volume));
+  ASSERT_OK(rig.attach());
+  EXPECT_TRUE(rig.read("west") == rig.good);
+}
+
+TEST_F(WithheldRollback, StopsShortOfAFullDiskAndGoesOnOnceThereIsRoom) {
+  fake::Disk& disk = disk_of("s2");
+  const std::uint64_t capacity = disk.faults().capacity;
+  rig.stop_engines = [&] {
+    disk.faults().capacity = disk.bytes_used() + kSpareBytes + 128 * kKiB;
+    return Status{};
+  };
+  EXPECT_THAT(refusal_of(rig.run("good")), HasSubstr("no room to set aside"));
+  rig.stop_engines = [] { return Status{}; };
+  disk.faults().capacity = capacity;
+  rig.restart("west");
+  ASSERT_OK(rig.run("good"));
+  for (const char* volume : kVolumes) EXPECT_TRUE(undone(volume) == rig.damaged.at(volume));
 }
 
 }  // namespace
