@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "group/placement.h"
+#include "node/heir_search.h"
 #include "ship/half_rollback.h"
 #include "source/exports.h"
 #include "status/problem_code.h"
@@ -16,6 +17,9 @@ constexpr const char* kLostDisk =
     "writes";
 
 }  // namespace
+
+Deposed::Deposed(Copy& copy) : Role(copy) {}
+Deposed::~Deposed() = default;
 
 // It may have been away since before the handover, and so take itself for the last owner.
 void Deposed::note_if_superseded() {
@@ -95,11 +99,22 @@ void Deposed::ask_witnesses() {
       group::peers_of(config, copy_.shard, copy_.node.name));
   ask({copy_.shard.name, served + 1, by_length},
       config.copies_of(copy_.shard, config.other_site(copy_.node.site)));
+  const bool has_switched_over =
+      copy_.record.epoch().is_planned() && state().quiesced_epoch() == served;
+  if (config.source_copies > 1 && !copy_.other_copy().empty() && !has_switched_over) {
+    heir_search_ = std::make_unique<HeirSearch>(copy_, [this] { on_testimony(); });
+  }
   patience_->set(notes::kPatienceWithPeers);
 }
 
 void Deposed::on_testimony() {
-  bool has_tried_all = true;
+  if (heir_search_ && heir_search_->finding() == HeirSearch::Finding::kHeir &&
+      state().ceded_epoch() != state().served_epoch() &&
+      rule_holds("salvage-from-the-last-owner")) {
+    state().set_ceded_epoch(state().served_epoch());
+    judge_lost();
+  }
+  bool has_tried_all = !heir_search_ || heir_search_->has_tried_all();
   for (const notes::NoteClient& witnesses : witnesses_) {
     for (const notes::Statement& statement : witnesses.statements()) {
       has_tried_all &= statement.word >= notes::Word::kUnreachable;
@@ -146,6 +161,20 @@ bool Deposed::is_lost_disk() const {
   return state().lost_epoch() == state().served_epoch() || may_be_new;
 }
 
+// It ends as soon as someone answers who can tell. A note in etcd would be the heir's.
+bool Deposed::may_have_an_heir() const {
+  return heir_search_ && heir_search_->finding() != HeirSearch::Finding::kNoHeir &&
+         !is_known_to_etcd_;
+}
+
+std::string Deposed::why_it_may_lack_writes() const {
+  if (is_lost_disk() || !has_last_writes()) return kLostDisk;
+  return fmt::format(
+      "{} may have taken the shard over and have later writes, so it exports nothing. Start the "
+      "site's etcd and its other nodes, on empty disks if need be",
+      copy_.other_copy());
+}
+
 // An old folder's journal must not replace later writes, which the right folder could salvage.
 void Deposed::release_adopted_files() {
   const bool has_served_here = copy_.served_in == state().served_epoch();
@@ -165,7 +194,7 @@ bool Deposed::is_held_back() const { return is_judged() && store().holds_adopted
 void Deposed::offer_salvage() {
   if (salvage_ || !is_judged()) return;
   salvage_ = std::make_unique<rejoin::Salvage>(copy_.env, store(), *remains_, copy_.terms(),
-                                               [this] { return is_lost_disk(); });
+                                               [this] { return may_lack_writes(); });
   frontend_ = std::make_shared<source::Frontend>(store(), nullptr, nullptr);
   copy_.events.on_phase();
 }
@@ -193,7 +222,7 @@ void Deposed::become_standby() {
   *state().mutable_record() = copy_.record;
   copy_.disk.begin_refill();
   const std::uint64_t served = state().served_epoch();
-  if (!has_last_writes() || state().lacks_served_writes() || is_lost_disk()) {
+  if (!has_last_writes() || state().lacks_served_writes() || may_lack_writes()) {
     *image->mutable_cut()->mutable_name() = wire::end_of_epoch(UINT64_MAX);
   }
   image->mutable_source_position()->set_lsn(UINT64_MAX);
@@ -225,7 +254,9 @@ Result<std::shared_ptr<nbd::Export>> Deposed::open(const std::string& name, bool
   if (!salvage_ || !takes_stale || !store().volume_size(volume_id(name))) {
     return std::unexpected(copy_.why_not_serving());
   }
-  if (is_lost_disk() || !has_last_writes()) return std::unexpected(Error{kLostDisk, EIO});
+  if (may_lack_writes() || !has_last_writes()) {
+    return std::unexpected(Error{why_it_may_lack_writes(), EIO});
+  }
   const ship::proto::Volume* volume = ship::find_volume(state().layout(), name);
   const auto all = source::read_only(frontend_->open(volume_id(name)), "the site is fenced");
   return volume != nullptr ? source::cut_to(all, ship::size_of(*volume)) : all;
@@ -234,8 +265,9 @@ Result<std::shared_ptr<nbd::Export>> Deposed::open(const std::string& name, bool
 void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& status) const {
   using admin::proto::ShardStatus;
   if (!is_fenced()) return;
-  status.set_phase(remains_->is_ready() && is_judged() ? ShardStatus::FENCED
-                                                       : ShardStatus::STARTING);
+  // A rejoin takes the lists of a fenced shard's volumes for final.
+  status.set_phase(remains_->is_ready() && has_asked_all() ? ShardStatus::FENCED
+                                                           : ShardStatus::STARTING);
   if (is_held_back()) {
     status.set_phase(ShardStatus::STOPPED);
     status::set_problem(
@@ -243,8 +275,10 @@ void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
         {status::Code::kEtcdDown,
          "its folder may be older than its adopted volumes, and only etcd can tell: start that"});
   }
-  status.set_is_old_disk(is_judged() && is_lost_disk());
-  if (status.is_old_disk()) status::set_problem(status, {status::Code::kSalvageUnready, kLostDisk});
+  status.set_is_old_disk(has_asked_all() && may_lack_writes());
+  if (status.is_old_disk()) {
+    status::set_problem(status, {status::Code::kSalvageUnready, why_it_may_lack_writes()});
+  }
   status.set_wrote_until_fenced(state().quiesced_epoch() != state().served_epoch());
   for (const ship::proto::Volume& volume : state().layout().volumes()) {
     if (ship::rollback_of(volume) == nullptr) continue;
@@ -253,7 +287,7 @@ void Deposed::describe(const wire::SiteRecord&, admin::proto::ShardStatus& statu
     (*status.mutable_half_rolled_back())[volume.name()] = text;
     status::add_problem(status, {status::Code::kRestoreUnfinished, text});
   }
-  if (!has_asked_all() || state().lacks_served_writes() || is_lost_disk()) return;
+  if (!has_asked_all() || state().lacks_served_writes() || may_lack_writes()) return;
   for (const ship::proto::Volume& volume : state().layout().volumes()) {
     if (!volume.is_withheld() && !ship::is_being_restored(volume)) {
       status.add_returnable_volumes(volume.name());

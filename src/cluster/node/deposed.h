@@ -14,9 +14,12 @@
 
 namespace tidemark::node {
 
+class HeirSearch;
+
 class Deposed : public Role {
  public:
-  using Role::Role;
+  explicit Deposed(Copy& copy);
+  ~Deposed() override;
 
   Status follow() override;
   bool is_settled() const override {
@@ -34,6 +37,9 @@ class Deposed : public Role {
   bool is_fenced() const { return copy_.site() == wire::Role::kDeposed; }
   bool is_judged() const;
   bool is_lost_disk() const;
+  bool may_have_an_heir() const;
+  bool may_lack_writes() const { return is_lost_disk() || may_have_an_heir(); }
+  std::string why_it_may_lack_writes() const;
   bool is_held_back() const;
   void note_if_superseded();
   Status open_remains();
@@ -56,6 +62,7 @@ class Deposed : public Role {
   wire::Register<mirror::proto::StoredNote> note_ = notes::note_key(copy_.env, copy_.shard.name);
   std::unique_ptr<env::Timer> etcd_timer_ = copy_.env.loop.timer([this] { ask_etcd(); });
   std::list<notes::NoteClient> witnesses_;
+  std::unique_ptr<HeirSearch> heir_search_;  // If the shard could be handed over.
   std::unique_ptr<env::Timer> patience_ = copy_.env.loop.timer([this] { copy_.settle_soon(); });
   std::optional<int> last_tries_;  // That are left, once it is told to rejoin.
   bool has_asked_etcd_ = false;

@@ -65,7 +65,8 @@ void BallotBox::load(const std::vector<std::string>& inherited) {
 bool BallotBox::is_ready_for(const proto::ToVoter& request) const {
   const wire::Epoch& epoch = events_.epoch();
   const auto slot = votes_.by_shard().find(request.shard());
-  return events_.has_shard(request.shard()) && epoch_of(request) == epoch_of(blank_in(epoch)) &&
+  return request.epoch() != 0 && events_.has_shard(request.shard()) &&
+         epoch_of(request) == epoch_of(blank_in(epoch)) &&
          (slot == votes_.by_shard().end() || epoch_of(slot->second) <= epoch_of(request)) &&
          !wire::is_later(wire::last_move(epoch, request.shard()), request.known());
 }
@@ -76,6 +77,11 @@ void BallotBox::on_request(wire::CallerId caller, const proto::ToVoter& request)
       !is_ready_for(request) ||
       events_.site_of(callers_.peer(caller).name) != events_.epoch().source_site()) {
     *answer.mutable_epoch() = events_.epoch();
+    // A deposed disk asks so, with no epoch, who owned its shard last.
+    if (const auto slot = votes_.by_shard().find(request.shard());
+        request.epoch() == 0 && slot != votes_.by_shard().end()) {
+      *answer.mutable_slot() = slot->second;
+    }
     return callers_.send(caller, wire::pack(answer));
   }
   proto::Slot& slot = (*votes_.mutable_by_shard())[request.shard()];

@@ -83,7 +83,12 @@ void NoteClient::on_answer(Line& line, const env::Message& message) {
       rule_holds("ask-peers-for-the-epoch")) {
     return events_.on_higher_epoch(testimony->epoch());
   }
-  if (!testimony || testimony->is_incomplete()) return line.dialer->redial(kRetryDelay);
+  // What a node of a later epoch has yet to open says nothing of this one, but its notebook does.
+  auto is_complete = [this](const mirror::proto::Testimony& given) {
+    return !given.is_incomplete() ||
+           (given.epoch().number() > question_.epoch && !question_.will_tell);
+  };
+  if (!testimony || !is_complete(*testimony)) return line.dialer->redial(kRetryDelay);
   line.testimony = std::move(testimony);
   weigh_answer(line);
   line.is_listening = line.statement.word != Word::kLacks;

@@ -19,6 +19,9 @@ class CopiesRig : public testing::Test {
  protected:
   static constexpr std::uint64_t kSize = 64 * kKiB;
 
+  explicit CopiesRig(int east_nodes = simulator::Shape{}.east_nodes)
+      : group{1, {.east_nodes = east_nodes, .shards = 1, .source_copies = 2, .move_after = 2s}} {}
+
   void start_all();
   void run_for(Nanos time) { group.world.run_for(time); }
   // Gives the volume a file on that node, and adds the volume to s0 if it is new.
@@ -34,7 +37,7 @@ class CopiesRig : public testing::Test {
   Status promote(const std::string& site, std::optional<admin::Image> image = {});
   Status rejoin(const std::string& site);
 
-  Group group{1, {.shards = 1, .source_copies = 2, .move_after = 2s}};
+  Group group;
   const Bytes mail = Bytes(kSize, 'm');
   const Bytes later = Bytes(kSize, 'l');
   const Bytes blank = Bytes(kSize, '\0');

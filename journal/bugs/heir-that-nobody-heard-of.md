@@ -1,0 +1,25 @@
+# A superseded owner's disk passed as the last one (N334)
+
+**Found by** the tester of the operator's tools. With the link down, a shard was handed over and its heir answered writes. The site was then lost,
+and came back with its etcd down or empty. `salvage` exited 0 without the heir's writes, a rejoin carried the old owner's data back, and
+`promote --image before-rejoin` served it.
+
+**Cause.** The promotion knew nothing of the handover. The deposed disk asked only etcd and its own peers, and took their silence for a no.
+A peer did have the heir's note. But outside a source site, a node with no copy of the shard marks its answers as incomplete, and
+`NoteClient` dropped them. So those peers never exposed an old disk at a deposed site either. With both copies up, the longer journal won, which the old owner's unanswered writes can make its own.
+
+**Fix.** Such an answer counts for a question about an earlier epoch. That peer may be down, so by `node/heir_search.h` a deposed disk asks the shard's voters, and the heir's peers. A vote for an heir with a note of later writes makes it
+give up its claim for good. Until etcd, two voters or both copies have ruled an heir out, it counts as a disk that may be old: salvage puts its
+writes in `SHARD.lost-disk` and exits 1, and the carry-back and `promote` refuse.
+
+| Option | Why not |
+|---|---|
+| Only ask the peers | They may be down, and their silence proves nothing. |
+| Only ask the voters | An heir that was voted in may never have served. The old owner's disk is then the last, and would have lost its salvage. |
+| Let the other copy say whether it served | The heir is often the host that stays away. |
+
+**Tests.** `UnheardHeir.*`.
+
+**Cost.** A deposed host with a local copy that comes back alone, without etcd, exports no `NAME@stale` until its other copy or third voter answers.
+If etcd was lost amid a handover whose heir never served, the doubt stays, and only `salvage` and what a rejoin sets aside give that disk's writes.
+A voter of 0.3.0 shows no vote, so it counts only as a copy that answers.
