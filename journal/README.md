@@ -174,6 +174,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An adopted volume that was added to a moved shard was served as zeroes](bugs/adopted-volume-of-a-moved-shard.md)
 - [`RequestsFail` missed the errors of a volume's first client](bugs/alert-misses-a-first-client.md)
 - [One unreadable key in etcd barred every shard's takeover](bugs/an-unreadable-key-barred-every-takeover.md)
+- [An attached volume took writes before the attach was stored](bugs/attach-before-it-was-stored.md)
 - [An attach overtook the backlog, and half a restore could be attached](bugs/attach-outruns-the-repair.md)
 - [A shard that waits for a dead standby node blocks `rejoin` for every database](bugs/awaited-dead-node-blocks-rejoin.md)
 - [A backup hung on a silent host, and a long chain could not be opened](bugs/backup-hangs-or-outgrows-its-chain.md)
@@ -192,7 +193,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Under a cap, two writes stop the recovery point (N75)](bugs/cap-starves-a-quiet-shard.md)
 - [`rejoin` did not find a shard that serves outside the cuts (K71)](bugs/carry-back-misses-an-outsider.md)
 - [`attach` called a carry-back of 0.2.0 "half rolled back" (N107)](bugs/carry-back-of-0.2.0-called-a-rollback.md)
-- [A rejoin carried a database back over its rollback](bugs/carry-back-over-a-rollback.md)
+- [A rejoin overwrote a rollback once the disk had been restored (N336)](bugs/carry-back-over-a-rollback.md)
 - [A checkpoint gave up a page of checksums that could still be had](bugs/checkpoint-gives-up-a-checksum-page.md)
 - [`status` lost the nodes of 0.1.0 in a half-upgraded group](bugs/command-introduced-itself-twice.md)
 - [Commands stop databases, and then wait for etcd (N78)](bugs/commands-stop-mail-without-etcd.md)
@@ -276,6 +277,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [After a handover at a promoted site, split databases stayed down](bugs/heir-asks-anew-at-each-commit.md)
 - [N157: an heir that was still applying trims never served](bugs/heir-hangs-after-many-trims.md)
 - [N225: a promoted site showed a lag though the other site had nothing](bugs/heir-shows-its-own-cut.md)
+- [A superseded owner's disk passed as the last one (N334)](bugs/heir-that-nobody-heard-of.md)
 - [An heir served nothing until its volumes had taken its whole journal](bugs/heir-waited-for-its-volumes.md)
 - [A full history passed `history.size` between two checks](bugs/history-passes-its-size.md)
 - [Seven holes beside the vote](bugs/holes-beside-the-vote.md)
@@ -453,6 +455,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A refused write ends the next engine's TCP connection (N84)](bugs/refused-write-ends-the-next-engine.md)
 - [A reload that changed a volume's database tore out its mounted device (N9)](bugs/regrouped-volume-loses-its-device.md)
 - [A rejoin erased answered writes that only a local copy had](bugs/rejoin-erases-a-local-copy.md)
+- [A rejoin just after the fence skipped the carry-back (N335)](bugs/rejoin-just-after-the-fence.md)
 - [`rejoin` waited for ever once its site was the source (N45)](bugs/rejoin-never-ends.md)
 - [A refused `promote --image before-rejoin` shut away the only image, if a fenced node ran 0.1.0](bugs/rejoin-of-nodes-that-were-not-upgraded.md)
 - [`rejoin --without-node` was refused, with the advice to use it](bugs/rejoin-refuses-its-own-advice.md)

@@ -1,10 +1,14 @@
-# A rejoin carried a database back over its rollback
+# A rejoin overwrote a rollback once the disk had been restored (N336)
 
-**Found by** the reviewer of the design, by reading.
+**Found by** the tester of the operator's tools. A withheld database was rolled back at the promoted site, and its disk was then replaced and
+restored from the second copy. The rejoin carried the old site's version back over it.
 
-**Cause.** A withheld volume stayed among those that may be carried back until it was attached.
+**Cause.** Only the owner's disk listed the volumes that a carry-back may replace. A restore guessed the list: all that the promotion had
+withheld and that was still withheld. The same guess reopened a volume that had been attached, and withheld again by a restore.
 
-**Fix.** A rollback takes it off that list as it begins. `rejoin` then refuses, as for any database that may have changed since the promotion, and
-goes on once it is attached. The old site's content becomes salvage.
+**Fix.** Such a volume's life has `.kept` in it. The life reaches every copy, and a restore leaves those volumes off the list. A new field would have
+had to pass through the layout, the copies' states and the restore's orders, which all carry the life already.
 
-**Test.** `RollbackOverlap.NoRejoinCarriesADatabaseBackOverIt`, which failed without the fix.
+**Tests.** `WithheldDatabase.ThatWasRolledBack…`, and `…IsStillCarriedBack…` for the other side.
+
+**Cost.** None. A volume that 0.3.0 rolled back has no mark, and the `restore` command of 0.3.0 does not read it.

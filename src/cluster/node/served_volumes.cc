@@ -6,6 +6,7 @@
 #include "base/join.h"
 #include "base/life.h"
 #include "base/rules.h"
+#include "group/withheld.h"
 #include "node/far_data.h"
 #include "node/layouts.h"
 #include "node/older_rollbacks.h"
@@ -86,7 +87,7 @@ void ServedVolumes::follow_owners() {
     const std::string& name = volume.name();
     // A restore has ended its clients, and given it a name that none has used.
     if (!names->contains(name) || ship::is_being_restored(volume)) continue;
-    volume.set_life(new_life(copy_).append(carry_mark_of(volume.life())));
+    begin_new_life(volume, carry_mark_of(volume.life()));
     if (growing_.contains(name) || copy_.is_quiesced()) continue;  // It has no client.
     withdraw(volume_id(name));
   }
@@ -170,9 +171,19 @@ void ServedVolumes::attach(const std::vector<std::string>& names) {
     volume.clear_mixed_by();
     if (volume.life().ends_with(kMixedLife)) volume.set_life(new_life(copy_).append(kCarriedLife));
     bar_carry_back(volume.name());
+    attaching_.insert(volume.name());
     has_changed = true;
   }
   if (has_changed) announce_layout();
+}
+
+// Only this disk lists the unattached volumes, and a restore of it goes by their lives.
+void ServedVolumes::begin_new_life(Volume& volume, std::string_view carry_mark) {
+  const config::Volume* configured = configured_as(copy_.shard, volume.name());
+  const bool is_kept = configured != nullptr &&
+                       group::was_withheld(copy_.record.epoch(), *configured) &&
+                       std::ranges::count(unattached_of(copy_), volume.name()) == 0;
+  volume.set_life(new_life(copy_).append(is_kept ? kKeptLife : "").append(carry_mark));
 }
 
 void ServedVolumes::bar_carry_back(const std::string& name) {
@@ -184,6 +195,7 @@ void ServedVolumes::announce_layout() {
   ++unannounced_;
   copy_.disk.save_state(lifetime_.guard([this] {
     if (--unannounced_ > 0) return;
+    attaching_.clear();
     std::erase_if(copiers_, [this](const auto& entry) {
       return ship::find_volume(state().layout(), entry.first)->has_whole_from();
     });
@@ -214,6 +226,8 @@ Result<std::shared_ptr<nbd::Export>> ServedVolumes::open(const std::string& name
   if (const auto why = renaming_.why_refused(name); !why.empty()) return refuse(why, EAGAIN);
   if (const auto why = new_volume_wait_.why_refused(name); !why.empty()) return refuse(why, EAGAIN);
   if (takes_stale && !volume->is_withheld()) return refuse("is not stale", ENOENT);
+  // After a power cut it would pass as never written, and a carry-back would replace it.
+  if (attaching_.contains(name)) return refuse("is being attached", EAGAIN);
   if (volume->is_withheld() && !takes_stale) {
     return refuse("was not part of the promoted cut: see `tidemark attach`", EPERM);
   }
@@ -305,15 +319,19 @@ void ServedVolumes::hold_for_restore(const std::set<VolumeId>& volumes,
                                      const ship::Rollbacks& rollbacks, Callback<> done) {
   for (Volume& volume : *state().mutable_layout()->mutable_volumes()) {
     if (!volumes.contains(volume_id(volume.name()))) continue;
+    const auto rollback = rollbacks.find(volume.name());
+    const bool ends_a_carry_back =
+        rollback != rollbacks.end() && std::ranges::count(state().unattached(), volume.name()) > 0;
+    if (ends_a_carry_back) bar_carry_back(volume.name());
+    if (ends_a_carry_back || !ship::is_being_restored(volume)) {
+      begin_new_life(volume, volume.is_withheld() ? carry_mark_of(volume.life()) : "");
+    }
     if (!ship::is_being_restored(volume)) {
       copiers_.erase(volume.name());
-      const std::string_view mark = volume.is_withheld() ? carry_mark_of(volume.life()) : "";
-      volume.set_life(new_life(copy_).append(mark));
       begin_restore(volume, copy_.disk.store().durable());
     }
-    if (const auto rollback = rollbacks.find(volume.name()); rollback != rollbacks.end()) {
+    if (rollback != rollbacks.end()) {
       *volume.mutable_restores()->rbegin()->mutable_rollback() = rollback->second;
-      bar_carry_back(volume.name());
     }
   }
   is_changing_ = true;
@@ -392,6 +410,7 @@ void ServedVolumes::describe(admin::proto::ShardStatus& status) const {
     }
   }
   for (const std::string& name : unattached_of(copy_)) status.add_returnable_volumes(name);
+  for (const std::string& name : attaching_) status.add_withheld_volumes(name);
   renaming_.describe(status);
   new_volume_wait_.describe(status);
 }

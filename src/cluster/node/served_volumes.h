@@ -50,6 +50,7 @@ class ServedVolumes {
   bool has_unwatched_client(const std::string& name) const;
   void note_copied(const std::string& name, std::uint64_t offset);
   void finish_growth(const ship::proto::Volume& volume);
+  void begin_new_life(ship::proto::Volume& volume, std::string_view carry_mark);
   void bar_carry_back(const std::string& name);
   void announce_layout();
   void withdraw_those_that_left();
@@ -68,6 +69,7 @@ class ServedVolumes {
   Exports unwatched_;  // Opened before the copier began, which could undo their writes.
   std::set<std::string> growing_;
   std::set<std::string> cut_short_;  // Of those: their zeroes were refused.
+  std::set<std::string> attaching_;  // They stay withheld until that is stored.
   int unannounced_ = 0;              // Changes of the layout that are being stored.
   bool is_changing_ = false;
   std::optional<ship::proto::Layout> shown_layout_;  // To clients, until the changed one is stored.

@@ -83,15 +83,20 @@ void Stopped::graft(const restore::proto::Finish& order, Callback<Status> done) 
     if (order.mixed_by().contains(volume.name())) {
       *volume.mutable_mixed_by() = order.mixed_by().at(volume.name());
     }
-    if (const auto whole = order.carried().find(volume.name()); whole != order.carried().end()) {
-      volume.set_life(new_life(copy_).append(whole->second ? kCarriedLife : kMixedLife));
-    }
-    if (std::ranges::count(order.blank(), volume.name()) > 0 ||
-        (std::ranges::count(order.unserved(), volume.name()) > 0 &&
-         group::was_withheld(copy_.record.epoch(), *configured_as(copy_.shard, volume.name())))) {
+    const bool was_withheld =
+        group::was_withheld(copy_.record.epoch(), *configured_as(copy_.shard, volume.name()));
+    const bool is_unattached =
+        std::ranges::count(order.blank(), volume.name()) > 0 ||
+        (was_withheld && std::ranges::count(order.unserved(), volume.name()) > 0);
+    if (is_unattached) {
       revived.add_unattached(volume.name());
       (*revived.mutable_carried())[volume.name()] = false;
     }
+    std::string marks(was_withheld && !is_unattached ? kKeptLife : "");
+    if (const auto whole = order.carried().find(volume.name()); whole != order.carried().end()) {
+      marks += whole->second ? kCarriedLife : kMixedLife;
+    }
+    if (!marks.empty()) volume.set_life(new_life(copy_) + marks);
     // The standby's two copies may differ where a first copy had not come.
     volume.clear_whole_from();
   }

@@ -52,7 +52,10 @@ void take_from_local_copy(const ShardFacts& facts, ShardPlan& plan) {
     if (!is_whole) plan.half_copied.insert(name);
     plan.kept.erase(name);
     plan.blank.erase(name);
-    if (std::ranges::count(copy->withheld(), name) == 0) plan.unserved.erase(name);
+    if (std::ranges::count(copy->withheld(), name) == 0 ||
+        bars_carry_back(copy->lives().at(name), plan.epoch)) {
+      plan.unserved.erase(name);
+    }
     if (is_whole) volume.size = std::min(volume.size, copy->whole_sizes().at(name));
     if (copy->sector_bytes().contains(name))
       plan.sector_bytes[name] = copy->sector_bytes().at(name);

@@ -254,16 +254,17 @@ Result<ShardPlan> plan_pull(const config::Shard& configured, const ShardFacts& f
     if (has_parted) plan.parted_at.insert(*parted);
     const history::proto::State& image = has_parted ? best->parted() : *best;
     const auto size = image.whole_sizes().find(volume.name);
-    if (std::ranges::count(image.withheld(), volume.name) > 0) plan.unserved.insert(volume.name);
+    const bool is_withheld = std::ranges::count(image.withheld(), volume.name) > 0;
     const auto sector = image.sector_bytes().find(volume.name);
     if (sector != image.sector_bytes().end()) plan.sector_bytes.insert(*sector);
     const auto life = image.lives().find(volume.name);
     const std::string_view mark = life != image.lives().end() ? carry_mark_of(life->second) : "";
     if (!mark.empty()) plan.carried[volume.name] = mark == kCarriedLife;
+    const bool is_kept = life != image.lives().end() && bars_carry_back(life->second, plan.epoch);
+    if (is_withheld && !is_kept) plan.unserved.insert(volume.name);
     const auto mix = image.mixed_by().find(volume.name);
     if (mix != image.mixed_by().end()) plan.mixed_by.insert(*mix);
-    if (size == image.whole_sizes().end() || plan.unserved.contains(volume.name) ||
-        mark == kMixedLife) {
+    if (size == image.whole_sizes().end() || is_withheld || mark == kMixedLife) {
       plan.unsound.insert(volume.name);
       if (std::ranges::count(facts.standing.occupied(), volume.name) > 0) {
         plan.kept.insert(volume.name);
