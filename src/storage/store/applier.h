@@ -75,6 +75,7 @@ class Applier {
     offered_spill_ = std::max(offered_spill_, limit);
     may_divert_ = true;
   }
+  bool keeps_ready() const { return keeps_ready_; }
   void keep_ready_for_graft() { keeps_ready_ = true; }
   // Stages all that the volumes do not take within moments.
   void hurry_to_graft();

@@ -97,12 +97,13 @@ void Checkpointer::postpone(const Error& error) {
 
 void Checkpointer::sync(Applier::Snapshot snapshot) {
   const auto shared = std::make_shared<Applier::Snapshot>(std::move(snapshot));
-  worker_.compute(
-      [shared, is_hurried = applier_.is_pressed()] { return sync_files(*shared, is_hurried); },
-      [this, shared](const Status& status) {
-        if (!status) return postpone(status.error());
-        save(shared);
-      });
+  // A graft may come to wait for it, and the volumes then have little to write.
+  const bool is_hurried = applier_.is_pressed() || applier_.keeps_ready();
+  worker_.compute([shared, is_hurried] { return sync_files(*shared, is_hurried); },
+                  [this, shared](const Status& status) {
+                    if (!status) return postpone(status.error());
+                    save(shared);
+                  });
 }
 
 void Checkpointer::save(const std::shared_ptr<Applier::Snapshot>& snapshot) {

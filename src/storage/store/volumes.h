@@ -38,6 +38,7 @@ class Volumes final : public Image {
     struct Entry {
       std::shared_ptr<Volume> volume;
       pb::Volume listing;
+      bool awaits_sync = false;  // Until all are open.
     };
     std::vector<Entry> entries;
   };

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <set>
 
+#include "env/side_by_side.h"
 #include "store/roll_call.h"
 #include "store/scraps.h"
 #include "store/tree_digests.h"
@@ -10,6 +11,8 @@
 
 namespace tidemark::store {
 namespace {
+
+constexpr std::size_t kMostSyncsAtOnce = 32;  // A shard may have thousands, and an heir waits.
 
 std::string path_of(const Options& options, const VolumeSpec& spec) {
   return spec.path.empty() ? options.folder + "/volumes/" + spec.name : spec.path;
@@ -45,7 +48,7 @@ Status clear_rest_of_block(env::File& file, std::uint64_t old_size, std::uint64_
   return file.write(old_size, zeroes);
 }
 
-// Gives the size that the file had.
+// Gives the size that the file had. One that `is_synced`, or will be, is synced only if it grows.
 Result<std::uint64_t> fit(env::File& file, const VolumeSpec& spec, const std::string& path,
                           const pb::Volume* before, bool is_synced) {
   if (before != nullptr && spec.size < before->size()) {
@@ -232,7 +235,8 @@ Result<Volumes::Opened::Entry> Volumes::open_one(env::Env env, const Options& op
   } else {
     TRY(cut_short.forget());
   }
-  TRY(fit(**file, spec, path, before, false));
+  TRY(fit(**file, spec, path, before, has_record));
+  entry.awaits_sync = has_record;
   if (!has_record && record.has_unknown()) TRY(store_sample(entry.volume));
   if (record.has_unknown()) roll_call.note_attachment(*entry.volume);
   return entry;
@@ -265,6 +269,10 @@ Result<Volumes::Opened> Volumes::open_more(env::Env env, const Options& options,
     TRY(entry);
     opened.entries.push_back(std::move(*entry));
   }
+  TRY(env::try_side_by_side(opened.entries.size(), kMostSyncsAtOnce, [&](std::size_t index) {
+    const Opened::Entry& entry = opened.entries[index];
+    return entry.awaits_sync ? entry.volume->file().sync() : Status{};
+  }));
   for (const std::string& folder : folders) {
     // A folder that this user may only pass through cannot be synced, and is not its own.
     const Status synced = disk.sync_folder(folder);
@@ -285,7 +293,7 @@ void Volumes::become(const Opened& opened, pb::Superblock& superblock) {
   table.clear();
   superblock.clear_volumes();
   superblock.set_last_serial(last_serial_);
-  for (const auto& [volume, listing] : opened.entries) {
+  for (const auto& [volume, listing, awaits_sync] : opened.entries) {
     volume->grow(listing.size());
     table[volume->id()] = volume;
     *(*superblock.add_volumes() = listing).mutable_checksums() =
@@ -330,7 +338,7 @@ Result<std::shared_ptr<Volumes>> Volumes::open(env::Env env, const Options& opti
   const auto opened = volumes->open_more(env, options, superblock, *intents);
   TRY(opened);
   volumes->logged_.clear();
-  for (const auto& [volume, listing] : opened->entries) {
+  for (const auto& [volume, listing, awaits_sync] : opened->entries) {
     if (!found->has_lost || volume->sums().logged().empty()) continue;
     env.log.warn("volume {} has lost its log of checksums, and must come from another copy",
                  volume->name());
