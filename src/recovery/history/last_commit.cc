@@ -40,7 +40,9 @@ void LastCommit::on_commit(const wire::CutName& cut) {
 
 // The applier passes what is half a journal behind, and a burst may need less time than a stall.
 void LastCommit::on_store_progress() {
-  if (view_ || !cut() || store_.head() - committed_->lsn <= store_.capacity() / 4) return;
+  if (view_ || !cut()) return;
+  const Lsn head = store_.head();
+  if (store_.boundary_within(committed_->lsn, head, store_.capacity() / 4) == head) return;
   if (rule_holds("keep-the-last-commit-in-view")) std::ignore = view();
 }
 

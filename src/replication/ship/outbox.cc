@@ -119,14 +119,19 @@ void Outbox::take_out_if_behind() {
 
 void Outbox::take_out_if_half_full() {
   const std::uint64_t capacity = store_.capacity();
-  if (store_.head() - limit_ <= capacity / 2) return;
+  // Tiny records count for more than their bytes.
+  auto holds_over = [this](std::uint64_t bytes) {
+    const Lsn head = store_.head();
+    return store_.boundary_within(std::clamp(limit_, store_.tail(), head), head, bytes) < head;
+  };
+  if (!holds_over(capacity / 2)) return;
   pass_on_news();
-  const std::uint64_t held = store_.head() - limit_;
-  if (held <= capacity / 2 || limit_ >= store_.durable()) return;
+  if (!holds_over(capacity / 2) || limit_ >= store_.durable()) return;
 
+  const std::uint64_t held = std::max(store_.head() - limit_, capacity / 2);
   const std::uint64_t step = held - capacity / 2 + std::min(capacity / 16, 4 * kMiB);
   Lsn to = store_.boundary_within(limit_, store_.durable(), step);
-  const bool is_urgent = held > capacity / 8 * 5;
+  const bool is_urgent = holds_over(capacity / 8 * 5);
   if (is_urgent && rule_holds("withdraw-undecided-cuts")) gate_.withdraw_before(to);
   // All that is taken out gets shipped, and a seal may end where the answerable records do.
   if (!is_urgent || rule_holds("ship-only-what-is-answerable")) to = std::min(to, settled());

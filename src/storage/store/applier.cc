@@ -136,7 +136,7 @@ bool Applier::has_drained() const { return std::ranges::any_of(layers_, &Layer::
 
 bool Applier::is_pressed() const {
   const Lsn may_leave = std::max({scheduled_, apply_limit_, spill_limit_});
-  return may_leave - journal_.tail() > journal_.ring().capacity() / 4;
+  return journal_.bulk(journal_.tail(), may_leave) > journal_.ring().capacity() / 4;
 }
 
 std::uint64_t Applier::work_done() const {
@@ -269,7 +269,7 @@ void Applier::adopt_spill_limit() {
 
 bool Applier::should_spill() const {
   if (spill_limit_ <= scheduled_ || apply_limit_ > scheduled_) return false;
-  const std::uint64_t waiting = journal_.head() - scheduled_;
+  const std::uint64_t waiting = journal_.bulk(scheduled_, journal_.head());
   const std::uint64_t capacity = journal_.ring().capacity();
   return is_filling() ? waiting > capacity / 4
                       : waiting > capacity / 2 && layers_.size() < kMostLayers;

@@ -60,7 +60,7 @@ bool Checkpointer::is_due() {
     deadline_->set(keeper.is_merging_in_a_lull() ? kPauseInALull : usual);
   }
   // A quarter of an empty journal, falling to nothing as it fills.
-  const std::uint64_t room = journal_.ring().capacity() - (journal_.head() - checkpoint_);
+  const std::uint64_t room = journal_.room_after(checkpoint_);
   if (is_overdue_ || applier_.volumes().fullness() >= 0.25) return true;
   return gain != 0 &&
          (gain >= room / 3 || room < 2 * kMaxRecordPayload || applier_.space_wanted() != 0);

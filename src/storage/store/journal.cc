@@ -12,6 +12,9 @@ namespace {
 
 constexpr std::uint64_t kRecentBytes = 32 * kMiB;       // At most, besides what is unsynced.
 constexpr std::uint64_t kMaxUnsyncedBytes = 64 * kMiB;  // Beyond it there is no room.
+// Each takes about 110 bytes of memory. A larger journal may have more, of the least bulk.
+constexpr std::uint64_t kMostRecords = 512 * kKiB;
+constexpr std::uint64_t kLeastBulk = 512;
 constexpr std::ptrdiff_t kReleasedPerTurn = 4096;
 constexpr std::ptrdiff_t kGallop = 8;
 constexpr Nanos kPinPollPeriod = 1ms;
@@ -70,9 +73,27 @@ void Journal::begin(Boundary head, const pb::Superblock& superblock) {
   syncer_.emplace(env_, host_, ring_, sync_mark_, superblock.log_key(), tail(), head.lsn);
 }
 
+std::uint64_t Journal::least_bulk() const {
+  return std::min(ring_.capacity() / kMostRecords, kLeastBulk);
+}
+
+std::uint64_t Journal::bulk(Lsn from, Lsn to) const {
+  if (to <= from) return 0;
+  // The search is needless unless some are tiny.
+  if (records_.size() * least_bulk() <= to - from) return to - from;
+  const auto records = static_cast<std::uint64_t>(record_after(to) - record_after(from));
+  return std::max(to - from, records * least_bulk());
+}
+
+std::uint64_t Journal::room_after(Lsn lsn) const {
+  return ring_.capacity() - std::min(bulk(lsn, head()), ring_.capacity());
+}
+
 bool Journal::has_room(std::uint64_t payload_bytes, std::uint64_t records) const {
   const std::uint64_t needed = payload_bytes + records * (sizeof(Header) + kRecordAlignment - 1);
-  return needed <= ring_.capacity() - (head() - tail()) && head() - durable() < kMaxUnsyncedBytes;
+  return needed <= ring_.capacity() - (head() - tail()) &&
+         (records_.size() + records) * least_bulk() <= ring_.capacity() &&
+         head() - durable() < kMaxUnsyncedBytes;
 }
 
 const Record& Journal::append(RecordKind kind, const Extent& extent, Payload payload) {
@@ -143,6 +164,12 @@ std::optional<Boundary> Journal::boundary_at(Lsn lsn) const {
 
 Lsn Journal::boundary_within(Lsn from, Lsn limit, std::uint64_t max_bytes) const {
   CHECK(tail() <= from && from <= limit && limit <= head());
+  if (records_.size() * least_bulk() > max_bytes) {
+    const auto first = record_after(from);
+    const auto most =
+        static_cast<std::ptrdiff_t>(std::max<std::uint64_t>(max_bytes / least_bulk(), 1));
+    if (records_.end() - first > most) limit = std::min(limit, first[most].begin);
+  }
   if (limit - from <= max_bytes) return limit;
   const Record& straddling = *record_after(from + max_bytes);
   return straddling.begin > from ? straddling.begin : straddling.end;

@@ -33,6 +33,11 @@ class Journal {
   // What the superblock may call durable: nothing that is being truncated.
   Lsn lasting() const { return std::min(durable(), truncating_to_.value_or(durable())); }
 
+  // A trim takes more memory than journal. So in all that judges how full the journal is, records
+  // count as at least least_bulk() bytes on average.
+  std::uint64_t least_bulk() const;
+  std::uint64_t bulk(Lsn from, Lsn to) const;
+  std::uint64_t room_after(Lsn lsn) const;  // If all before had left.
   bool has_room(std::uint64_t payload_bytes, std::uint64_t records) const;
   const Record& append(RecordKind kind, const Extent& extent, Payload payload);
   // As in Store.
@@ -48,7 +53,7 @@ class Journal {
   Records::const_iterator record_after(Lsn lsn) const;
   Boundary boundary_before(const Records::const_iterator& record) const;
   std::optional<Boundary> boundary_at(Lsn lsn) const;
-  Lsn boundary_within(Lsn from, Lsn limit, std::uint64_t max_bytes) const;
+  Lsn boundary_within(Lsn from, Lsn limit, std::uint64_t max_bytes) const;  // By bulk.
 
   Pin pin(Lsn from);
   std::unique_ptr<JournalReader> reader(Lsn from, Lsn to);

@@ -170,9 +170,10 @@ class JournaledStore final : public Store, private Host {
   bool admits(std::uint64_t payload_bytes, std::uint64_t records) override {
     if (!has_room(payload_bytes, records)) return false;
     if (!pacer_.is_on()) return true;
-    const std::uint64_t room = capacity() - (head() - tail());
+    const std::uint64_t room = journal_.room_after(tail());
     if (room >= capacity() / 2 || prepared_records() != 0) return true;
-    const std::uint64_t bytes = payload_bytes + records * sizeof(Header);
+    const std::uint64_t bytes =
+        std::max(payload_bytes + records * sizeof(Header), records * journal_.least_bulk());
     const Nanos delay = pacer_.delay_for(bytes, room, env_.clock.steady());
     if (delay != 0ns && !paced_->is_set()) paced_->set(delay);
     return delay == 0ns;
