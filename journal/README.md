@@ -177,6 +177,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An attached volume took writes before the attach was stored](bugs/attach-before-it-was-stored.md)
 - [An attach overtook the backlog, and half a restore could be attached](bugs/attach-outruns-the-repair.md)
 - [A shard that waits for a dead standby node blocks `rejoin` for every database](bugs/awaited-dead-node-blocks-rejoin.md)
+- [A shard whose backlog began on a thin link was left behind](bugs/backlog-began-with-a-long-silence.md)
 - [A backup hung on a silent host, and a long chain could not be opened](bugs/backup-hangs-or-outgrows-its-chain.md)
 - [A backup exited 0 after its disk had failed a write (N2)](bugs/backup-hides-a-failed-write.md)
 - [A backup of one database was called full (N278)](bugs/backup-of-some-databases-is-called-full.md)
@@ -342,6 +343,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The manual was wrong, silent or at odds with itself (N54)](bugs/manual-at-odds-with-itself.md)
 - [A volume with many holes backed up slowly (N169)](bugs/many-holes-back-up-slowly.md)
 - [With 14 shards on a host, a small backlog ends the mirrors (N76)](bugs/many-tails-fill-the-mirror.md)
+- [A shard with many volumes could not be moved](bugs/many-volumes-outlasted-the-handover.md)
 - [The mapper deletes the links of an LVM group named `tidemark` (N88)](bugs/mapper-deletes-lvm-links.md)
 - [The mapper forgot a stop that systemd had not heard](bugs/mapper-forgets-a-stop.md)
 - [The mapper went by its own memory (N39)](bugs/mapper-goes-by-its-memory.md)
@@ -547,6 +549,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A reload committed cuts on one standby copy](bugs/slow-catch-up-of-small-writes.md)
 - [On a slow disk, a drill of a kept point ended as it began](bugs/slow-disk-ends-a-drill-of-a-point.md)
 - [A site that is slow all over kept no leader (N136)](bugs/slow-site-keeps-no-leader.md)
+- [Small trims took more memory than the sizing page allows](bugs/small-trims-outgrew-the-memory.md)
 - [A smaller adopted volume under a removed one's name stopped both standby copies](bugs/smaller-volume-of-a-removed-name.md)
 - [A snapshot could not be made just after a pause of the commits](bugs/snapshot-held-behind.md)
 - [N145: `snapshot create` deleted a snapshot of the same name](bugs/snapshot-replaced-after-a-removal.md)

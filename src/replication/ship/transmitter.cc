@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "bandwidth/horizon.h"
+#include "base/rules.h"
 #include "ship/sender.h"
 #include "wire/extents.h"
 #include "wire/pack.h"
@@ -17,6 +18,9 @@ constexpr std::size_t kMaxBatchesInFlight = 1024;
 constexpr std::size_t kMostUpdates = 256;  // On top of those. A backlog then has terabytes.
 constexpr std::uint64_t kMaxBytesInFlight = 48 * kMiB;
 constexpr std::uint64_t kMaxPlainBytesInFlight = 48 * kMiB;  // A relay holds them unpacked.
+// Of a backlog, and then they double. A shard that shows no work for 3 s is left behind, and the
+// link may have become thin since the last channel.
+constexpr std::uint64_t kFirstBatchBytes = 16 * kKiB;
 constexpr std::uint64_t kOutsiderLeadCuts = 1024;
 constexpr Nanos kSilenceMargin = 25ms;
 constexpr Nanos kHeldMemory = 5s;
@@ -81,7 +85,13 @@ void Transmitter::pump() {
     };
     const std::uint64_t room =
         std::min(allowance_.room_bytes(on_link_bytes()), kMaxBytesInFlight - in_flight_bytes_);
-    feed_.next(std::min(allowance_.step_bytes(), room_before_horizon()), on_draft, room);
+    const std::uint64_t step = std::min(allowance_.step_bytes(), room_before_horizon());
+    if (drafted_bytes_ < kMaxBatchBytes && feed_.is_behind() &&
+        rule_holds("a-backlog-begins-small")) {
+      feed_.next(std::min(step, std::max(drafted_bytes_, kFirstBatchBytes)), on_draft);
+    } else {
+      feed_.next(step, on_draft, room);
+    }
   }
   if (has_outgrown_its_word()) encode(feed_.without_data());
   slowness_.note(encoding_ > 0 || feed_.awaits_disk(), env_.clock.boot(),
@@ -155,6 +165,7 @@ void Transmitter::encode(Draft draft) {
   const Lsn end{draft.head.after().exact().lsn()};
   const std::uint64_t reserved = draft.bytes;
   ++encoding_;
+  drafted_bytes_ += reserved;
   in_flight_bytes_ += reserved;
   auto shared = std::make_shared<Draft>(std::move(draft));
   auto took = std::make_shared<Nanos>();

@@ -90,6 +90,7 @@ class Transmitter {
   Slowness slowness_;
   std::size_t encoding_ = 0;
   std::deque<InFlight> in_flight_;
+  std::uint64_t drafted_bytes_ = 0;    // On this channel.
   std::uint64_t in_flight_bytes_ = 0;  // With those being encoded.
   std::uint64_t in_flight_plain_bytes_ = 0;
   std::size_t received_ = 0;  // The first so many in flight have their receipts.
