@@ -23,6 +23,13 @@ class Errand {
       : desk_(desk), plan_(plan), events_(events) {}
 
   Status run() {
+    Status outcome = hand_over();
+    events_.on_handovers_end();
+    return outcome;
+  }
+
+ private:
+  Status hand_over() {
     if (const Status ready = prepare(); !ready) {
       return fail("nothing was moved: {}", ready.error().message);
     }
@@ -42,7 +49,6 @@ class Errand {
     }
   }
 
- private:
   const status::Whereabouts& place_of(const Move& move) const { return places_.at(move.shard); }
   bool has_new_owner(const Move& move) const {
     return wire::owner_number(status_.epoch, move.shard) >= move.number;

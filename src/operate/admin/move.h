@@ -37,9 +37,11 @@ struct MovePlan {
 
 struct MoveEvents {
   OnStep on_step;
-  // Stops the engines of these databases on these nodes, until the move has ended.
+  // Stops the engines of these databases on these nodes, until `on_handovers_end`.
   std::function<Status(const std::set<std::string>& databases, const std::set<std::string>& nodes)>
       stop_engines;
+  // Copies may move for hours after this, and a shard may be handed back meanwhile.
+  std::function<void()> on_handovers_end = [] {};
 };
 
 std::set<std::string> databases_of(const config::Shard& shard);

@@ -80,7 +80,7 @@ Status follow_plan(Session& session, admin::MovePlan& plan, const Options& optio
     release.emplace(session.env(), databases);
     return session.await<Status>([&](auto done) { release->await(nodes, done); });
   };
-  TRY(admin::carry_out(session.desk(), plan, {say, stop_engines}));
+  TRY(admin::carry_out(session.desk(), plan, {say, stop_engines, [&] { release.reset(); }}));
   if (copies_any && !plan.cancels) {
     say("The new copies are current. Each old one is deleted once nothing can need it");
   }

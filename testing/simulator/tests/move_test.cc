@@ -69,6 +69,28 @@ TEST_F(Move, DrainsANodeAndBringsItsShardsHome) {
   EXPECT_OK(cluster_->catch_up());
 }
 
+TEST_F(Move, ADrainLetsEnginesRunBeforeItMovesTheCopiesThatAreLeft) {
+  start();
+  admin::Desk desk = cluster_->desk();
+  auto plan = admin::plan_drain(desk, "east", {"east-0"});
+  ASSERT_OK(plan);
+  ASSERT_EQ(plan->moves.size(), 1);
+  ASSERT_FALSE(plan->later_copies.empty());
+  cluster_->oracle().ownership().expect_move("s0");
+  std::vector<std::string> events;
+  auto stop_engines = [&](const auto&, const auto&) {
+    events.emplace_back("stop");
+    return Status{};
+  };
+  auto let_them_run = [&] {
+    events.emplace_back("run");
+    EXPECT_TRUE(plan->moves.front().is_done);
+    for (const admin::CopyMove& copy : plan->later_copies) EXPECT_FALSE(copy.is_done);
+  };
+  EXPECT_OK(admin::carry_out(desk, *plan, {[](const auto&) {}, stop_engines, let_them_run}));
+  EXPECT_THAT(events, ElementsAre("stop", "run"));
+}
+
 TEST_F(Move, WaitsForANodeThatHasJustStartedOnItsOwnDiskOrAnEmptyOne) {
   start();
   for (const bool is_replaced : {false, true}) {
