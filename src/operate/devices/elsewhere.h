@@ -8,7 +8,8 @@
 
 namespace tidemark::devices {
 
-// Those whose shard another node than `self` owns, and takes writes for.
+// Those whose shard another node than `self` owns, and takes writes for. All of them, once
+// the other site is the source.
 std::set<std::string> volumes_served_elsewhere(const config::Config& config,
                                                const status::Answers& site,
                                                const std::string& self);
