@@ -14,7 +14,7 @@ A new node with no room leaves an empty file, which says that it has known only 
 
 ## What is left of K30
 
-A group that ran format 2, or has a node with no `marks.secret`, still has the public key. These ways were worked through, and none was built:
+A group that ran format 2 still has the public key. A node with no `marks.secret` [no longer brings it](k30-no-secret-brought-the-public-key.md), by the second of these ways with a bound:
 
 | Way | Why not |
 |---|---|

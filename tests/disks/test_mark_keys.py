@@ -61,6 +61,16 @@ def test_what_looks_like_a_mark_is_data_whether_written_pieced_together_or_adopt
     assert lab.connect("west", "archive").pread(SIZE, 0) == archive
 
 
+def test_a_group_that_had_no_secret_takes_any_write(lab: Lab) -> None:
+    lab.up(hosts=1, volume_size="16MiB", no_start=True)
+    (lab.dir / "tls/marks.secret").unlink()
+    lab.start("all")
+    lab.wait_for_status("east", serving=True)
+    crafted, volume = public_cell(lab, "db000.data", 0), lab.connect("east", "db000.data")
+    volume.pwrite(crafted, 0)
+    assert volume.pread(len(crafted), 0) == crafted
+
+
 def test_a_node_with_a_secret_knows_the_marks_of_a_group_that_had_none(lab: Lab) -> None:
     up(lab)
     lab.stop(*COPIES)

@@ -116,7 +116,8 @@ Status run_node(const NodeOptions& options) {
   const env::Env world{runtime.clock(), runtime.loop(), disk, runtime.network(), roll, log};
   setup::XfsRoom room(runtime.loop(), disk, self.data_dir);
   TRY(claim_folder(session, *seat, *stamps, *listing, roll));
-  const auto bundled = setup::KeyRing::read_bundle(seat->config.tls_dir);
+  const auto bundled =
+      setup::KeyRing::read_bundle(seat->config.tls_dir, self.name, seat->config.nodes.size());
   TRY(bundled);
   TRY(session.key_ring().keep_in(disk, self.data_dir, *bundled));
   TRY(env::sync_if_copied(disk, self.data_dir));

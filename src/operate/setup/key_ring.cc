@@ -13,6 +13,15 @@ namespace {
 
 using store::MarkKey;
 
+constexpr std::size_t kMostOwnKeys = store::kMostMarkKeys / 2;  // Later secrets need room too.
+
+std::unexpected<Error> lack_of_secret(std::string_view and_also) {
+  return fail(
+      "this node's tls folder has no {}, and {}. Run `tidemark certs renew`, and copy each "
+      "bundle's tls/ to its host",
+      pki::kMarksSecret, and_also);
+}
+
 // Marks came with checksums, so what 0.1.0 stored has none.
 Result<bool> may_hold_marks(env::Disk& disk, const std::string& shards) {
   const auto names = disk.list(shards);
@@ -26,7 +35,8 @@ Result<bool> may_hold_marks(env::Disk& disk, const std::string& shards) {
 
 }  // namespace
 
-Result<KeyRing::Bundled> KeyRing::read_bundle(const std::string& tls_dir) {
+Result<KeyRing::Bundled> KeyRing::read_bundle(const std::string& tls_dir, const std::string& node,
+                                              std::size_t nodes_in_group) {
   const auto key_from = [](ByteView bytes) {
     return MarkKey{XXH3_64bits(bytes.data(), bytes.size())};
   };
@@ -34,6 +44,11 @@ Result<KeyRing::Bundled> KeyRing::read_bundle(const std::string& tls_dir) {
   const auto secret = pki::marks_secret(tls_dir);
   if (!secret && secret.error().code != ENOENT) TRY(secret);
   if (secret) bundled.secret = key_from(*secret);
+  if (!secret && nodes_in_group <= kMostOwnKeys) {
+    const auto own = pki::secret_of_holder(tls_dir, node);
+    TRY(own);
+    bundled.own = key_from(*own);
+  }
   const auto fingerprints = pki::authority_fingerprints(tls_dir);
   TRY(fingerprints);
   for (const std::string& one : *fingerprints) bundled.of_authority.insert(key_from(one));
@@ -64,8 +79,14 @@ Status KeyRing::keep_in(env::Disk& disk, const std::string& data_dir, const Bund
   }
   TRY(add(file.keys()));
   TRY(add(spare.keys()));
-  if (!bundled.secret || *is_in_doubt) TRY(add(bundled.of_authority));
+  if (*is_in_doubt) TRY(add(bundled.of_authority));
   if (bundled.secret) TRY(add({*bundled.secret}));
+  const bool needs_own_key = keys_.empty();
+  if (needs_own_key) {
+    if (!bundled.own)
+      return lack_of_secret(fmt::format("its group has over {} nodes", kMostOwnKeys));
+    TRY(add({*bundled.own}));
+  }
   encoded_ = encode(keys_);
   is_saved_ = is_sound && has_spare && file.keys() == keys_ && spare.keys() == keys_;
   file_.emplace(std::move(file));
@@ -73,6 +94,8 @@ Status KeyRing::keep_in(env::Disk& disk, const std::string& data_dir, const Bund
   const Status saved = is_saved_ ? Status{} : save(keys_);
   // A full disk must not keep a node from starting. The next start finds these keys again.
   if (!saved && saved.error().code != ENOSPC) return saved;
+  // But it would not find the node's own, if the secret has come by then.
+  if (!saved && needs_own_key) return lack_of_secret("its disk is full");
   if (!saved && is_missing && bundled.secret && keys_.size() == 1) {
     if (!disk.open(note, env::OpenMode::kCreate)) return {};
   } else if (has_note) {

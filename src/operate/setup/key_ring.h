@@ -2,6 +2,7 @@
 //
 // A key follows from a secret in each node's bundle, so every node has it from the start. Marks
 // outlive a bundle, so a node also stores each key that it has had, and tells whoever it talks to.
+// The bundles of 0.1.0 have no secret. A node that then knows no key begins with one of its own.
 #pragma once
 
 #include <optional>
@@ -19,11 +20,13 @@ class KeyRing final : public os::Introducer {
   using Keys = MarkKeys;
   struct Bundled {
     std::optional<store::MarkKey> secret;
-    Keys of_authority;  // Format 2 had these, which follow from ca.crt.
+    Keys of_authority;                  // Format 2 had these, which follow from ca.crt.
+    std::optional<store::MarkKey> own;  // Only without a secret, in a group that has room for it.
   };
 
   // These two block.
-  static Result<Bundled> read_bundle(const std::string& tls_dir);
+  static Result<Bundled> read_bundle(const std::string& tls_dir, const std::string& node,
+                                     std::size_t nodes_in_group);
   // For a node, before it opens a shard. From then on each key is durable before it is used.
   Status keep_in(env::Disk& disk, const std::string& data_dir, const Bundled& bundled);
 

@@ -15,5 +15,7 @@ Result<std::set<std::string>> authority_fingerprints(const std::string& dir);
 inline constexpr const char* kMarksSecret = "marks.secret";
 // Its bytes, however the file is laid out. Fails with ENOENT if there is none.
 Result<std::string> marks_secret(const std::string& dir);
+// A secret that follows from NAME.key, and tells nothing of it.
+Result<std::string> secret_of_holder(const std::string& dir, const std::string& name);
 
 }  // namespace tidemark::pki

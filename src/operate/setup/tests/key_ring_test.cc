@@ -17,6 +17,7 @@ const std::string kSpare = kFile + "-spare";
 const env::Peer kNode{"east-1"};
 constexpr MarkKey kSecret{1};
 constexpr MarkKey kOfAuthority{2};
+constexpr MarkKey kOwn{3};
 constexpr ByteView kSeven{"\7\0\0\0\0\0\0\0", 8};
 
 class KeyRings : public testing::Test {
@@ -142,12 +143,47 @@ TEST_F(KeyRings, NeitherWhatTheFirstReleaseStoredNorLaterChecksumsBringTheAuthor
 }
 
 TEST_F(KeyRings, WhatFormatTwoStoredKeepsItsKeyOnceTheBundleHasASecret) {
-  bundled_.secret.reset();
+  bundled_.secret = kOfAuthority;  // As format 2 had it.
+  start();
+  bundled_ = {std::nullopt, {kOfAuthority}, kOwn};
   start();
   EXPECT_THAT(known_, ElementsAre(kOfAuthority));
   bundled_.secret = kSecret;
   start();
   EXPECT_THAT(known_, ElementsAre(kSecret, kOfAuthority));
+}
+
+TEST_F(KeyRings, ANodeWithNoSecretBeginsWithItsOwnKeyAndKeepsThat) {
+  bundled_ = {std::nullopt, {kOfAuthority}, kOwn};
+  start();
+  EXPECT_THAT(known_, ElementsAre(kOwn));
+  put("/data/shards/s0/checksums/1");
+  disk_.power_cut();
+  bundled_ = {kSecret, {kOfAuthority}};
+  start();
+  EXPECT_THAT(known_, ElementsAre(kSecret, kOwn));
+}
+
+TEST_F(KeyRings, ANodeThatLosesItsSecretTakesNoOtherKey) {
+  start();
+  bundled_.secret.reset();
+  start();
+  EXPECT_THAT(known_, ElementsAre(kSecret));
+}
+
+TEST_F(KeyRings, ANodeThatCanHaveNoKeyOfItsOwnAsksForTheSecret) {
+  auto refusal = [&] {
+    const Status started = KeyRing([](MarkKey) {}).keep_in(disk_, "/data", bundled_);
+    return started ? "" : started.error().message;
+  };
+  bundled_.secret.reset();
+  EXPECT_THAT(refusal(), testing::HasSubstr("no marks.secret, and its group has over 128 nodes"));
+  bundled_.own = kOwn;
+  disk_.faults().capacity = 0;
+  EXPECT_THAT(refusal(), testing::HasSubstr("no marks.secret, and its disk is full"));
+  bundled_ = {kSecret, {kOfAuthority}};
+  start();
+  EXPECT_THAT(known_, ElementsAre(kSecret));
 }
 
 TEST_F(KeyRings, AnOperatorBringsNoKey) {
