@@ -44,3 +44,26 @@ An engine's first write over a reader's bytes waits for a round trip and a delay
 - A killed reader ends a TCP engine that then overwrites what it read, unless the engine had displaced it before.
 - Behind a TCP proxy, or from a hung engine that wakes, a late write lands on what a connected successor has only read. That successor then cannot write, unless it is a mapped device or loses its connection first.
   Before, that write was dropped: this is the price of the first pair.
+
+## Tried: plain `exports` lists safe URIs
+
+The one safe name is `@exclusive`, so each tool was given that in place of the plain one, on 0.3.0 at the Unix socket. The versions were qemu 7.2, libnbd 1.14 and fio 3.33.
+
+| Use | Plain | `@exclusive` |
+|---|---|---|
+| qemu, nbdfuse or one fio job, alone | Works | Works |
+| fio with four jobs, on the same ranges or each on its own | Works | Exits 3, with `EPERM` |
+| `nbdinfo --size` beside qemu | Works | Works |
+| `nbdinfo`, `qemu-img info` or `nbdcopy` beside qemu | Works | The tool works, and **qemu's next write gets `EPERM`** |
+| `nbdinfo` beside nbdfuse | Works | **nbdfuse's next write gets `EPERM`** |
+
+So a look at a volume would stop its engine, which is far more common than either bug. The plain name stays. These variants were reasoned through, and not built:
+
+| Variant | Why not |
+|---|---|
+| The volume is taken at the first write, not the first request | It spares the readers, but fio's jobs still fail. A late write still lands on what a successor has only read. |
+| Each listing draws a name, whose connections share, and a newer name displaces an older | qemu reconnects under the name that it has, so the dead connection and its successor share. A tool that writes under a fresh listing cuts off the engine. |
+| Two URIs on each line, for engines and for readers | The manual's own `while read -r volume uri` would take both for one. It also leaves the choice with the user, as `--exclusive` does. |
+
+Nothing is left to try in `exports`. Whatever it prints, A and B above may be given the same URI, and then each pair is again the same bytes at the node.
+`tests/known_bugs/test_open_names.py` shows both bugs.
