@@ -26,6 +26,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Durable answers, and the journal that makes them cheap](decisions/durable-answers.md)
 - [Failing over between etcd members](decisions/etcd-client.md)
 - [A key is evidence only if most of etcd has run without a break since it was written](decisions/etcd-continuity.md)
+- [etcd's own revocation list shuts out a replaced key](decisions/etcds-revocation-list.md)
 - [Wake-ups on the way of a write](decisions/event-loop.md)
 - [The pace at which a new copy is filled](decisions/fill-pace.md)
 - [Folding, and cycles by reference](decisions/folding.md)
@@ -312,6 +313,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [K18: `switchover` and `drill start` pull disks from their users unasked](bugs/k18-disks-pulled-unasked.md)
 - [K19: a use after free in `Keeper::fence`](bugs/k19-use-after-free-in-fence.md)
 - [K20: a restore is blocked after an owner dies between revoking and ceding](bugs/k20-restore-blocked-by-a-revocation.md)
+- [K30: a node with no secret brought the public key of marks](bugs/k30-no-secret-brought-the-public-key.md)
 - [K31: any node's key can write its site's etcd](bugs/k31-any-nodes-key-writes-etcd.md)
 - [A restart just after a host was left behind could drop the whole image](bugs/kept-cut-lost-beside-staging.md)
 - [A copy that had missed a commit promoted an older image as that kept cut](bugs/kept-cut-past-the-image.md)
@@ -365,6 +367,8 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N26: exit 0 with wrong or lost output](bugs/n26-exit-zero-without-the-output.md)
 - [N27: `doctor` checked an outdated file](bugs/n27-doctor-checks-the-file.md)
 - [N30: a proxy's checks swamped the HTTP port](bugs/n30-checks-swamp-the-http-port.md)
+- [N339: a drain kept a database stopped that was handed back](bugs/n339-drain-keeps-a-database-stopped.md)
+- [N340: a fenced site kept the devices of a node that was down](bugs/n340-fenced-site-keeps-a-dead-nodes-devices.md)
 - [N50: bundles kept an etcd member's old address](bugs/n50-old-etcd-address-in-bundles.md)
 - [N51, N57: `limit` lived only in etcd](bugs/n51-n57-limit-lives-only-in-etcd.md)
 - [N52: a config that etcd would never take](bugs/n52-config-too-large-for-etcd.md)

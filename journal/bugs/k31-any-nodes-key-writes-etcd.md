@@ -19,7 +19,10 @@ deleting `record`. But the JSON gateway, which Tidemark speaks, then answered th
 request against gateway will be ignored". So turning roles on cuts off every node, of 0.2.0 and of today. Passwords or gRPC would get past that,
 and gain nothing: any node may lead, so every node's role must allow `leader`, `record` and `mirrors/`.
 
-**What is left.** A node's key can stall or falsify commits, delete records, cause a handover, and cancel a switchover that is under way. All but the last are a
+**Fixed: a replaced key can be shut out.** Only a new authority, with an outage, ended a node's or a member's key in etcd. Now `certs issue` puts every certificate of
+the key that it replaces on [etcd's own revocation list](../decisions/etcds-revocation-list.md). `test_etcd_refuses_every_certificate_of_a_replaced_key` shows it, for both ports.
+
+**What is left.** `certs revoke` alone does not reach etcd. Until it is replaced there, a node's key can stall or falsify commits, delete records, cause a handover, and cancel a switchover that is under way. All but the last are a
 leader's own decisions, which no operator signs. To bar them, nodes would have to agree among themselves while some lie, which is another design.
 A node with an empty disk still believes what it is told.
 

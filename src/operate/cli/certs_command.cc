@@ -42,14 +42,18 @@ struct IssueOptions {
 
 const std::map<std::string, pki::Role>& roles() {
   using enum pki::Role;
-  static const std::map<std::string, pki::Role> kRoles{
-      {"operator", kOperator}, {"backup", kBackup}, {"viewer", kViewer}, {"node", kNode}};
+  static const std::map<std::string, pki::Role> kRoles{{"operator", kOperator},
+                                                       {"backup", kBackup},
+                                                       {"viewer", kViewer},
+                                                       {"node", kNode},
+                                                       {"etcd", kEtcd}};
   return kRoles;
 }
 
 Status issue(const IssueOptions& options) {
   const pki::Role role = roles().at(options.role);
-  const auto usual = role == pki::Role::kNode ? pki::kCertificateLife : kNamedKeyLife;
+  const bool is_of_host = role == pki::Role::kNode || role == pki::Role::kEtcd;
+  const auto usual = is_of_host ? pki::kCertificateLife : kNamedKeyLife;
   const std::chrono::days life(options.days.value_or(usual.count()));
   const auto bundle = setup::issue_key(options.dir, options.name, role, life);
   TRY(bundle);
@@ -59,11 +63,12 @@ Status issue(const IssueOptions& options) {
       "{} has a new {} key for {}, good for {} days. Give that folder to its holder only.\n"
       "An earlier key of that name works until it expires, unless it has been revoked.\n",
       *bundle, options.role, options.name, life.count());
-  if (options.name != "operator") return {};
+  if (!is_of_host && options.name != "operator") return {};
   fmt::print(
-      "To keep the key from `init` out of etcd, copy {} of each {}/hosts/HOST out again, and "
+      "To shut it out of etcd, copy tls/ and etcd.env of each {}/hosts/HOST that has both out "
+      "again, and "
       "restart etcd's members one at a time.\n",
-      setup::kEtcdIssuers, options.dir);
+      options.dir);
   return {};
 }
 
@@ -78,8 +83,9 @@ Status check_revocable(const Session& session, const Invocation& invocation,
   for (const auto& [site_name, site] : session.config().sites) {
     for (std::size_t member = 0; member < site.etcd.size(); ++member) {
       if (setup::etcd_member_name(site, member) != name) continue;
-      return fail("only etcd takes the key of {}, and etcd revokes none: replace the authority",
-                  name);
+      return fail(
+          "only etcd takes the key of {0}: replace it with `tidemark certs issue {0} --role etcd`",
+          name);
     }
   }
   return {};
@@ -143,7 +149,10 @@ Status revoke(const Invocation& invocation, const std::string& name) {
   }
   auto knows = [](const auto& entry) { return entry.second.knows_the_key(); };
   if (is_node || name == "operator") {
-    fmt::print(stderr, "tidemark: etcd may still admit that key: see docs/security.md\n");
+    fmt::print(stderr,
+               "tidemark: etcd admits that key until `certs issue {}` has replaced it there: see "
+               "docs/security.md\n",
+               name);
   } else if (std::ranges::none_of(answers->replies, knows)) {
     fmt::print(stderr, "tidemark: the log has no use of such a key: check the name\n");
   }
@@ -157,9 +166,10 @@ void add_issue_command(CLI::App& certs) {
   command.add_option("name", options->name, "Whose it is")->required();
   command.add_option("--dir", options->dir, "The folder that `tidemark init` made")->required();
   command.add_option("--role", options->role, "What it may do")
-      ->check(CLI::IsMember({"operator", "backup", "viewer", "node"}))
+      ->check(CLI::IsMember({"operator", "backup", "viewer", "node", "etcd"}))
       ->required();
-  command.add_option("--days", options->days, "How long it lasts. Default: 90, or 1825 for a node")
+  command
+      .add_option("--days", options->days, "How long it lasts. Default: 90, or 1825 for a host's")
       ->check(CLI::Range(1, 7300));
 }
 

@@ -15,7 +15,9 @@
 #include "pki/authority.h"
 #include "pki/issue.h"
 #include "pki/named_key.h"
+#include "pki/revocation_list.h"
 #include "setup/etcd_settings.h"
+#include "setup/serials.h"
 
 namespace tidemark::setup {
 namespace {
@@ -146,11 +148,19 @@ Status add_to_bundle(const Holder& holder, const config::Config& config, const f
   const auto admitted = issuers_for(holder.issuer, config);
   TRY(admitted);
   TRY(replace_file(holder.bundle / kEtcdIssuers, *admitted));
+  const auto refused = refused_serials(config.tls_dir);
+  TRY(refused);
+  const auto refusals = pki::make_revocation_list(config.tls_dir, *refused);
+  TRY(refusals);
+  TRY(replace_file(holder.bundle / kEtcdRefusals, *refusals));
   const fs::path settings = holder.bundle / "etcd.env";
   if (!fs::exists(settings)) return replace_file(settings, holder.etcd_settings);
   const auto present = read_file(settings);
   TRY(present);
-  return replace_file(settings, with_members_of(holder.etcd_settings, *present));
+  // A member whose settings name the list admits nobody without it, and older hosts have none.
+  return replace_file(
+      settings,
+      with_members_of(holder.etcd_settings, refused->empty() ? *present : with_refusals(*present)));
 }
 
 // A host would start etcd on it, as a member that its site no longer has.
@@ -251,6 +261,7 @@ Result<config::Config> renew_bundles(const std::string& dir, std::chrono::days l
   const bool is_edited = has_operator_edited(*holders, folder);
   for (const Holder& holder : *holders) {
     TRY(pki::make_issuer(config->tls_dir, config->group, holder.issuer));
+    TRY(remember_serial(config->tls_dir, holder.subject.name));
     TRY(pki::issue(config->tls_dir, holder.subject, life, holder.issuer));
     TRY(pki::inspect(config->tls_dir, holder.subject.name));  // Never hand out a bad one.
     TRY(add_to_bundle(holder, *config, folder, !is_edited));
@@ -283,16 +294,22 @@ Result<std::string> issue_key(const std::string& dir, const std::string& name, p
     return fail("the key of {} has the role {}: take another name", name,
                 pki::role_name(known->subject.role));
   }
-  if (!is_known && role == pki::Role::kNode)
-    return fail("{}/{} has no node {}", dir, kConfig, name);
+  const bool is_member = role == pki::Role::kEtcd;
+  const bool is_of_host = is_member || role == pki::Role::kNode;
+  if (!is_known && is_of_host) {
+    return fail("{}/{} has no {} {}", dir, kConfig, is_member ? "etcd member" : "node", name);
+  }
   Holder holder =
       is_known ? *known : Holder{{config->group, name, role}, "", fs::path(dir) / "keys" / name};
-  if (role != pki::Role::kNode) holder.issuer = kNamedKeys;
-  holder.subject.born_unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  if (!is_of_host) holder.issuer = kNamedKeys;
+  if (!is_member) {
+    holder.subject.born_unix_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+  }
+  if (is_known) TRY(refuse_serials(config->tls_dir, name));
   TRY(certify_new_key(*config, holder, life));
   if (!is_known) TRY(make_named_bundle(holder, dir));
   for (const Holder& one : *holders) {
-    const bool admits_fewer = name == "operator" && one.subject.role == pki::Role::kEtcd;
+    const bool admits_fewer = is_known && one.subject.role == pki::Role::kEtcd;
     if (one.subject.name == name || admits_fewer) TRY(add_to_bundle(one, *config, dir, false));
   }
   return holder.bundle.string();

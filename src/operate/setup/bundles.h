@@ -30,7 +30,8 @@ Result<config::Config> make_group_folder(const std::string& dir, const std::stri
 Result<config::Config> renew_bundles(const std::string& dir, std::chrono::days life);
 
 // Makes a new key, in place of the folder's earlier one of that name, and gives its bundle's path.
-// The name "operator" and those of nodes keep their roles and their bundles.
+// The name "operator", and those of nodes and of etcd's members, keep their roles and their
+// bundles, and each member's bundle then refuses the earlier key.
 Result<std::string> issue_key(const std::string& dir, const std::string& name, pki::Role role,
                               std::chrono::days life);
 

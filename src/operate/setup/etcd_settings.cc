@@ -85,7 +85,7 @@ std::string etcd_settings(const config::Config& config, const config::Site& site
   set("SNAPSHOT_COUNT", "10000");
   set("LOGGER", "zap");
   set("LOG_LEVEL", "warn");
-  return text;
+  return with_refusals(text);
 }
 
 std::string with_members_of(const std::string& fresh, const std::string& settings) {
@@ -96,6 +96,15 @@ std::string with_members_of(const std::string& fresh, const std::string& setting
   std::vector<std::string> lines = absl::StrSplit(settings, '\n');
   std::ranges::replace_if(lines, lists_members, *std::ranges::find_if(fresh_lines, lists_members));
   return fmt::to_string(fmt::join(lines, "\n"));
+}
+
+std::string with_refusals(std::string settings) {
+  for (const char* key : {"ETCD_CLIENT_CRL_FILE", "ETCD_PEER_CRL_FILE"}) {
+    if (("\n" + settings).contains(fmt::format("\n{}=", key))) continue;
+    if (!settings.ends_with('\n')) settings += '\n';
+    settings += fmt::format("{}=\"{}\"\n", key, kEtcdRefusals);
+  }
+  return settings;
 }
 
 }  // namespace tidemark::setup
