@@ -124,6 +124,7 @@ void Host::follow_document() {
     return events_.after_change();
   }
   events_.before_change();
+  if (strays_) strays_->close();
   node_->drop_shards_not_in(next);
   const config::Config before = config_;
   config::overwrite(config_, std::move(next));
@@ -279,6 +280,7 @@ void Host::follow_rosters() {
   auto seats = [](const auto& shard) -> const auto& { return shard.second.seats; };
   if (std::ranges::equal(next.shards, config_.shards, {}, seats, seats)) return;
   events_.before_change();
+  strays_->close();
   node_->drop_shards_not_in(next);
   const config::Config before = config_;
   for (auto& [name, shard] : config_.shards) {
@@ -286,7 +288,6 @@ void Host::follow_rosters() {
   }
   node_->follow_rosters(before);
   events_.after_change();
-  strays_->look_soon();
 }
 
 void Host::tend_moves() {

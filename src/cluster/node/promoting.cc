@@ -102,7 +102,8 @@ void Promoting::roll_back() {
     if (!is_owner && is_covered() && history.doubts(epoch().back_to())) {
       return done(fail("its history may keep what a trusted file held"));
     }
-    return history.roll_back(is_covered() ? epoch().back_to() : wire::CutName{}, done);
+    return history.roll_back(epoch().number(), is_covered() ? epoch().back_to() : wire::CutName{},
+                             done);
   }
   const std::string folder =
       rejoin::SetAside::folder_of(copy_.disk.folder(), epoch().number() - 1) + "-newest";
@@ -111,7 +112,7 @@ void Promoting::roll_back() {
                        store::Image& image, std::span<const Extent> extents) {
     return rule_holds("set-aside-the-other-image") ? files->keep(image, extents) : Status{};
   };
-  history.return_to_kept(cuts_to_return_to(), set_aside, done);
+  history.return_to_kept(epoch().number(), cuts_to_return_to(), set_aside, done);
 }
 
 void Promoting::on_rolled_back(const Status& rolled_back) {

@@ -4,9 +4,9 @@
 #include <cerrno>
 #include <set>
 
+#include "base/join.h"
 #include "group/placement.h"
-#include "history/findings.h"
-#include "node/shard_disk.h"
+#include "node/old_copy.h"
 #include "ship/protocol.h"
 #include "store/superblock.h"
 #include "wire/pack.h"
@@ -20,6 +20,10 @@ constexpr Nanos kLongestRest = 10s;
 constexpr std::array kTreasures{"salvage", "disputed", "replaced", "removed"};
 constexpr const char* kHalfSetAside =
     "it has writes that it has yet to set aside, so its salvage is not whole";
+
+std::string unreadable_past(const Error& error) {
+  return "it may have snapshots or points, which cannot be read: " + error.message;
+}
 
 // Beside the shards, since those may have a disk of their own.
 std::string bin_of(const config::Node& self) { return ShardDisk::folder_of(self, ".dropped"); }
@@ -73,6 +77,13 @@ void Strays::look_soon() {
   if (!is_looking_) timer_->set(0ns);
 }
 
+void Strays::close() {
+  open_.clear();
+  handed_on_.clear();
+  if (std::exchange(is_offering_, false)) is_looking_ = false;
+  look_soon();
+}
+
 bool Strays::is_stray(const std::string& shard) const {
   return config_.shards.contains(shard) && !config_.has_copy_on(shard, self_) &&
          config::seats_of(config_.shards.at(shard), self_.site).version != 0;
@@ -112,21 +123,23 @@ Result<Strays::Folder> Strays::inspect(env::Disk& disk, const std::string& folde
   if (state->served_epoch() != 0) return Folder{"it may have writes that no other copy took"};
   if (is_setting_aside(*state)) return Folder{kHalfSetAside};
   const auto held = wire::unpack<ship::proto::Progress>(superblock->checkpoint().note());
-  Folder found{.epoch = state->record().epoch().number(),
-               .era = held ? ship::era_of(Lsn{held->exact().lsn()}) : 0};
-  const auto shelf =
-      history::Shelf::read({disk, folder + history::kLogFolder}, folder + history::kShelfFile);
-  TRY(shelf.stored);
-  auto is_left = [&](const history::proto::PastVolume& volume) {
-    return std::ranges::count(shard.volumes, volume.name(), &config::Volume::name) > 0;
-  };
-  for (const history::proto::NamedSnapshot& about : shelf.stored->all()) {
-    if (about.ended_because().empty() && !about.is_deleted() && !about.keeps_only_changes() &&
-        std::ranges::any_of(about.volumes(), is_left)) {
-      found.snapshots[about.id()] = about.name();
-    }
-  }
-  return found;
+  return Folder{.epoch = state->record().epoch().number(),
+                .era = held ? ship::era_of(Lsn{held->exact().lsn()}) : 0};
+}
+
+// One that stays for good may have the only copy of a snapshot too.
+Strays::Folder Strays::weigh(env::Disk& disk, const config::Node& self,
+                             const config::Shard& shard) {
+  const std::string folder = ShardDisk::folder_of(self, shard.name);
+  auto found = inspect(disk, folder, shard);
+  if (!found) return {found.error().message};
+  const Result<bool> has_a_past = OldCopy::has_a_past(disk, folder);
+  if (has_a_past == false || found->treasure == kHalfSetAside) return *found;
+  const Status opens =
+      has_a_past ? OldCopy::check_files(disk, self, shard) : std::unexpected(has_a_past.error());
+  found->has_a_past = opens.has_value();
+  if (!opens && found->treasure.empty()) found->treasure = unreadable_past(opens.error());
+  return *found;
 }
 
 void Strays::look() {
@@ -143,8 +156,7 @@ void Strays::look() {
         Folders folders;
         for (const config::Shard& shard : shards) {
           if (std::ranges::count(names, shard.name) == 0) continue;
-          const auto found = inspect(disk, ShardDisk::folder_of(self, shard.name), shard);
-          folders[shard.name] = found ? *found : Folder{found.error().message};
+          folders[shard.name] = weigh(disk, self, shard);
         }
         return folders;
       },
@@ -155,6 +167,7 @@ void Strays::ask_members(Folders folders) {
   std::erase_if(folders, [this](const auto& entry) { return !is_stray(entry.first); });
   std::erase_if(found_at_, [&](const auto& entry) { return !folders.contains(entry.first); });
   std::erase_if(reasons_, [&](const auto& entry) { return !folders.contains(entry.first); });
+  std::erase_if(open_, [&](const auto& entry) { return !folders.contains(entry.first); });
   std::set<std::string> members;
   for (const auto& [shard, folder] : folders) {
     reasons_.try_emplace(shard, "it has just moved");
@@ -164,16 +177,44 @@ void Strays::ask_members(Folders folders) {
   }
   survey_.emplace(env_, std::vector(members.begin(), members.end()), record_());
   survey_->ask_afresh([this, folders = std::move(folders)](const status::Answers& answers) {
-    std::vector<std::string> needless;
+    std::map<std::string, std::string> reasons;
     for (const auto& [shard, folder] : folders) {
       // It may have been a member again meanwhile.
-      if (!is_stray(shard) || is_due_) continue;
-      const std::string reason = why_it_stays(shard, folder, answers);
-      reason.empty() ? needless.push_back(shard) : void(reasons_[shard] = reason);
+      if (is_stray(shard) && !is_due_) reasons[shard] = why_it_stays(shard, folder, answers);
     }
-    needless.empty() ? end_look() : drop(needless);
+    offer_pasts(folders, reasons);
     survey_.reset();
   });
+}
+
+void Strays::offer_pasts(const Folders& folders,
+                         const std::map<std::string, std::string>& reasons) {
+  const auto needless = std::make_shared<std::vector<std::string>>();
+  is_offering_ = true;
+  const auto one_done = join(reasons.size() + 1, [this, needless](const Status&) {
+    is_offering_ = false;
+    needless->empty() || is_due_ ? end_look() : drop(*needless);
+  });
+  for (const auto& [shard, reason] : reasons) {
+    auto conclude = [=, this](const Result<std::string>& need) {
+      if (need.value_or("").empty()) open_.erase(shard);
+      if (need == "") handed_on_.insert(shard);
+      std::string why = need ? *need : unreadable_past(need.error());
+      if (!reason.empty()) why = why.empty() ? reason : fmt::format("{}. Also, {}", reason, why);
+      why.empty() ? needless->push_back(shard) : void(reasons_[shard] = why);
+      one_done();
+    };
+    if (!folders.at(shard).has_a_past || (!reason.empty() && handed_on_.contains(shard))) {
+      conclude("");
+      continue;
+    }
+    handed_on_.erase(shard);
+    const config::Shard& configured = config_.shards.at(shard);
+    std::shared_ptr<OldCopy>& copy = open_[shard];
+    if (!copy) copy = std::make_shared<OldCopy>(env_, config_, self_, configured);
+    copy->offer_past(config::seats_of(configured, self_.site).members, conclude);
+  }
+  one_done();
 }
 
 std::string Strays::why_it_stays(const std::string& shard, const Folder& folder,
@@ -190,8 +231,7 @@ std::string Strays::why_it_stays(const std::string& shard, const Folder& folder,
     return for_good("it may have writes that a failover lost");
   }
   const config::Shard& configured = config_.shards.at(shard);
-  std::string need =
-      status::why_copy_is_needed(config_, configured, self_.site, folder.snapshots, answers);
+  std::string need = status::why_copy_is_needed(config_, configured, self_.site, answers);
   if (!need.empty()) return need;
   if (wire::role_of(record, self_.site) == wire::Role::kStandby) {
     // A promotion that counted on this copy comes too late once another cut is committed.

@@ -19,6 +19,7 @@ using admin::proto::History;
 using admin::proto::NodeStatus;
 using admin::proto::ShardStatus;
 using group::Roster;
+using SnapshotNames = std::map<std::uint64_t, std::string>;  // By id.
 
 // What one node says of one shard.
 struct Voice {
@@ -85,14 +86,15 @@ std::string lacking_snapshot(const Voice& heir, const SnapshotNames& snapshots) 
   return "";
 }
 
-// Points are regained from the newest back, and two sound copies may differ in a turn's first.
-std::string lacking_points(const Voice& joiner, const Voice& other, Nanos window, Nanos slack) {
+// Points are regained from the newest back. Each copy gives them up by its own clocks.
+std::string lacking_points(const Voice& joiner, const Voice& other, Nanos window) {
   const History& own = joiner.copy->history();
   const History& theirs = other.copy->history();
   const bool are_both_cramped = !own.problem().empty() && !theirs.problem().empty();
   if (!theirs.has_oldest_point_unix_ms() || are_both_cramped || Nanos{own.reach_ns()} >= window ||
+      own.has_given_up_points() ||
       (own.has_oldest_point_unix_ms() &&
-       own.oldest_point_unix_ms() * 1ms <= theirs.oldest_point_unix_ms() * 1ms + slack)) {
+       own.oldest_point_unix_ms() <= theirs.oldest_point_unix_ms())) {
     return "";
   }
   return fmt::format("{} has yet to get the points of the history that {} has{}{}", joiner.name,
@@ -227,8 +229,8 @@ class Judge {
         backlog,
         lacking_snapshot(joiner_, snapshots_of(stayer_)),
         lacking_snapshot(joiner_, snapshots_of(leaver_)),
-        lacking_points(joiner_, stayer_, config_.history.window, 0ns),
-        lacking_points(joiner_, leaver_, config_.history.window, 2 * config_.history.interval),
+        lacking_points(joiner_, stayer_, config_.history.window),
+        leaver_.copy->history().why_needed(),
         leaver_.is_silent() || leaver_.copy->blocks().bad() != 0 ? "" : doubted_blocks(joiner_),
         leaver_in_use()};
     const auto first = std::ranges::find_if_not(obstacles, &std::string::empty);
@@ -285,8 +287,7 @@ Step next_step(const config::Config& config, const Roster& roster, const Answers
 }
 
 std::string why_copy_is_needed(const config::Config& config, const config::Shard& shard,
-                               const std::string& site, const SnapshotNames& snapshots,
-                               const Answers& answers) {
+                               const std::string& site, const Answers& answers) {
   const wire::SiteRecord& record = answers.highest;
   const wire::Role role = wire::role_of(record, site);
   const config::Seats& seats = config::seats_of(shard, site);
@@ -311,7 +312,6 @@ std::string why_copy_is_needed(const config::Config& config, const config::Shard
       return "the shard has no current local copy";
     }
     if (std::string doubt = doubted_blocks(member); !doubt.empty()) return doubt;
-    if (std::string lack = lacking_snapshot(member, snapshots); !lack.empty()) return lack;
   }
   return "";
 }

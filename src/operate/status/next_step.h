@@ -24,10 +24,9 @@ struct Step {
 // `answers` are from the roster's nodes, at least.
 Step next_step(const config::Config& config, const group::Roster& roster, const Answers& answers);
 
-// Why the members cannot yet do without a copy that has these snapshots. Empty if they can.
-using SnapshotNames = std::map<std::uint64_t, std::string>;  // By id.
+// Why the members cannot yet do without an old copy's present content. Empty if they can. For its
+// past, see history/offers.h.
 std::string why_copy_is_needed(const config::Config& config, const config::Shard& shard,
-                               const std::string& site, const SnapshotNames& snapshots,
-                               const Answers& answers);
+                               const std::string& site, const Answers& answers);
 
 }  // namespace tidemark::status

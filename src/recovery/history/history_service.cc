@@ -7,7 +7,8 @@
 #include "base/rules.h"
 #include "history/drill_note.h"
 #include "history/findings.h"
-#include "history/point_leveller.h"
+#include "history/offering.h"
+#include "history/offers.h"
 #include "history/scan.h"
 #include "history/sending.h"
 #include "history/shelf_leveller.h"
@@ -121,6 +122,9 @@ Status HistoryService::load(Findings findings) {
       Window::Copy{[this]() -> const config::Shard& { return config_.shards.at(shard_); },
                    std::bind_front(&HistoryService::still_has, this),
                    std::bind_front(&HistoryService::has_changed_unseen, this),
+                   [this](const proto::Point& point, std::optional<VolumeId> volume) {
+                     return shelf_->endings().undoes(point, volume);
+                   },
                    folder_ + kRegainedPointsFile, store_.id()},
       found, findings.regained_points);
   const auto expiry =
@@ -132,31 +136,43 @@ Status HistoryService::load(Findings findings) {
        std::bind_front(&HistoryService::make_view, this),
        std::bind_front(&HistoryService::partner, this),
        std::bind_front(&HistoryService::is_needed_by_a_rollback, this),
-       std::bind_front(&UndoExpiry::allows, expiry)},
+       std::bind_front(&UndoExpiry::allows, expiry), [this] { window_->end_undone(); }},
       findings.shelf);
   TRY(shelf);
   shelf_ = std::move(*shelf);
+  if (!shelf_->endings().all().undone().empty()) window_->end_undone();
   const std::uint64_t spare_bytes = kept_free_bytes() + store_.capacity();
-  const ShelfLeveller::Copy copy{shard_,
-                                 std::bind_front(&HistoryService::partner, this),
-                                 std::bind_front(&HistoryService::as_own, this),
-                                 std::bind_front(&HistoryService::present_beside, this),
-                                 std::bind_front(&HistoryService::make_view, this),
-                                 [=, this] {
-                                   watch_soon();  // It is asked again and again.
-                                   return free_bytes_ != UINT64_MAX && free_bytes_ > spare_bytes;
-                                 },
-                                 spare_bytes,
-                                 [this] {
-                                   const std::string& site = config_.nodes.at(node_).site;
-                                   return config::seats_of(config_.shards.at(shard_), site).extra ==
-                                          node_;
-                                 }};
+  ShelfLeveller::Copy copy{shard_,
+                           std::bind_front(&HistoryService::partner, this),
+                           std::bind_front(&HistoryService::as_own, this),
+                           std::bind_front(&HistoryService::present_beside, this),
+                           std::bind_front(&HistoryService::make_view, this),
+                           [=, this] {
+                             watch_soon();  // It is asked again and again.
+                             return free_bytes_ != UINT64_MAX && free_bytes_ > spare_bytes;
+                           },
+                           spare_bytes,
+                           [this] {
+                             const std::string& site = config_.nodes.at(node_).site;
+                             return config::seats_of(config_.shards.at(shard_), site).extra ==
+                                    node_;
+                           },
+                           std::bind_front(&HistoryService::may_regain_points_from, this),
+                           std::bind_front(&HistoryService::doubts, this)};
   leveller_ = std::make_unique<ShelfLeveller>(env_, *past_, *shelf_, *cleaner_, copy);
-  point_leveller_ = std::make_unique<PointLeveller>(
-      env_, *past_, *window_, *cleaner_, copy,
-      PointLeveller::Rules{std::bind_front(&HistoryService::may_regain_points_from, this),
-                           std::bind_front(&HistoryService::doubts, this)});
+  point_leveller_ = std::make_unique<PointLeveller>(env_, *past_, *window_, *cleaner_, copy);
+  lost_ = std::make_unique<LostBlocks>(env_, past_->log());
+  const OwnPast own{*past_, *shelf_, *window_, *lost_, *cleaner_};
+  mender_ = std::make_unique<PastMender>(env_, own, copy);
+  // What both have comes from the site's other copy, and only once.
+  copy.present = [this](const proto::State& giver) {
+    const bool is_busy = leveller_->is_regaining() || point_leveller_->is_regaining();
+    return is_busy ? std::nullopt : present_beside(giver);
+  };
+  copy.may_regain_points_from = [this](const proto::State&) { return !awaits_comparison(); };
+  offers_ = std::make_unique<Offers>(env_, own, copy);
+  offering_ = std::make_unique<Offering>(env_, shard_, *shelf_,
+                                         std::bind_front(&HistoryService::past_to_offer, this));
   if (!found.spans.empty() || shelf_->is_unstored()) watch_soon();
   return {};
 }
@@ -177,10 +193,11 @@ Status HistoryService::follow(ship::Inbox& inbox, const ship::Vitals& vitals, bo
   // One that could not go back was rebuilt, and the owner would regain from it what was discarded.
   if (const wire::Epoch& now = record.epoch();
       is_second_copy && now.has_back_to() && wire::began_with(now, shard_)) {
-    const std::pair last(epoch_gone_back_to(now, window_->points()), now.back_to().number());
-    end_undone([&](const proto::Point& point, VolumeId) {
-      return point.epoch() < now.number() && undo::order_of(point) > last;
-    });
+    proto::Undone undone;
+    undone.set_epoch(epoch_gone_back_to(now, window_->points()));
+    undone.set_cut(now.back_to().number());
+    undone.set_by_epoch(now.number());
+    end_undone(undone);
   }
   inbox_ = &inbox;
   vitals_ = &vitals;
@@ -230,6 +247,7 @@ void HistoryService::leave(const Error& reason) {
   trims_.reset();
   if (leveller_) leveller_->interrupt();
   if (point_leveller_) point_leveller_->give_up();
+  if (offers_) stop_taking();
   is_serving_ = is_inheriting_ = long_write_waits_ = false;
   inbox_ = nullptr;
   if (past_) past_->recorder()->leave_free(0);

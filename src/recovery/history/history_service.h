@@ -34,7 +34,11 @@ class DrillNote;
 struct Findings;
 class HistoryService;
 class Measuring;
+class LostBlocks;
+class Offering;
+class Offers;
 class Past;
+class PastMender;
 class PointLeveller;
 class Scanner;
 class Sending;
@@ -90,10 +94,11 @@ class HistoryService {
 
   // --- In a promotion, once the journal ends at the apply limit. Returns the volumes to `cut`,
   // durably, or calls back at once if that is no cut. May be repeated after a crash.
-  void roll_back(const wire::CutName& cut, Callback<Status> done);
+  // `epoch` is the new one.
+  void roll_back(std::uint64_t epoch, const wire::CutName& cut, Callback<Status> done);
   // The same for kept cuts.
-  void return_to_kept(const std::vector<WayBack>& cuts, undo::SetAside set_aside,
-                      Callback<Status> done);
+  void return_to_kept(std::uint64_t epoch, const std::vector<WayBack>& cuts,
+                      undo::SetAside set_aside, Callback<Status> done);
   // Whether it may show what only a trusted file held at that point of the history.
   bool doubts(const wire::CutName& cut) const;
   std::optional<ship::proto::Layout> layout_at(
@@ -108,6 +113,10 @@ class HistoryService {
   // What its second copies have committed. Null if it feeds none. Their commits do not move the
   // applier, so `apply` is told how far it must come for a view of that cut to be read.
   void follow_second_copies(const wire::CutName* committed, const std::function<void(Lsn)>& apply);
+
+  // --- In no role, on a node that the shard has left. Lets those members take what they lack, and
+  // gives why any still needs this copy, or else nothing.
+  void offer_past(const std::vector<std::string>& members, Callback<std::string> done);
 
   // Ends every view. The history and the named snapshots stay.
   void leave(const Error& reason);
@@ -140,6 +149,12 @@ class HistoryService {
   void on_request(wire::CallerId id, const proto::Request& request, Bytes body);
   Status obey(wire::CallerId id, const proto::Request& request, Bytes body);
   std::string partner() const;  // The node with the shard's other copy in this site, or empty.
+  bool is_copy(const std::string& node) const;  // Of the shard in this site, if only for a move.
+  proto::State past_to_offer() const;
+  Result<std::string> take_offer(const std::string& node, const proto::Offer& offer);
+  void follow_move(admin::proto::History& history) const;
+  void stop_taking();  // From offers, and for mending.
+  Status check_no_lock_after(const wire::CutName& cut) const;
   Status use_view(wire::CallerId id, const proto::Request& request, Bytes body);
   Status send_view(wire::CallerId id, const proto::Send& order, store::OnBad on_bad);
   Result<ship::VolumeSizes> sizes_of(
@@ -196,7 +211,7 @@ class HistoryService {
   Status check_whole(const wire::CutName& cut) const;  // As a point of the history.
   Lsn committed_lsn() const;
 
-  void end_undone(undo::IsUndone is_undone);
+  void end_undone(const proto::Undone& undone);
   void when_at_rest(Callback<> then);
   void rewrite(std::function<Status(store::Image&)> work, Callback<Status> done);
 
@@ -248,6 +263,10 @@ class HistoryService {
   std::unique_ptr<Shelf> shelf_;
   std::unique_ptr<ShelfLeveller> leveller_;
   std::unique_ptr<PointLeveller> point_leveller_;
+  std::unique_ptr<LostBlocks> lost_;
+  std::unique_ptr<PastMender> mender_;
+  std::unique_ptr<Offers> offers_;
+  std::unique_ptr<Offering> offering_;
   std::uint64_t epoch_ = 0;  // Whose cuts the layout describes, as a standby's. Or else zero.
   const ship::Inbox* inbox_ = nullptr;
   const ship::Vitals* vitals_ = nullptr;        // While there is that.

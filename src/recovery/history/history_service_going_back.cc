@@ -5,7 +5,7 @@
 
 #include "base/rules.h"
 #include "history/history_service.h"
-#include "history/shelf.h"
+#include "history/shelf_leveller.h"
 #include "history/uncompared.h"
 #include "history/window.h"
 #include "ship/layout.h"
@@ -17,8 +17,12 @@ namespace {
 constexpr Nanos kRestInterval = 20ms;
 constexpr std::size_t kPatchesInSave = 4096;
 
-bool is_after(const proto::Point& point, std::uint64_t epoch, const wire::CutName& cut) {
-  return undo::order_of(point) > std::pair(epoch, cut.number());
+proto::Undone undone_after(std::uint64_t epoch, const wire::CutName& cut, std::uint64_t by_epoch) {
+  proto::Undone undone;
+  undone.set_epoch(epoch);
+  undone.set_cut(cut.number());
+  undone.set_by_epoch(by_epoch);
+  return undone;
 }
 
 Status save_what_is_undone(const std::shared_ptr<undo::UndoLog>& log, const undo::Held& point,
@@ -78,22 +82,28 @@ bool HistoryService::doubts(const wire::CutName& cut) const {
   return step != nullptr && !step->point.is_regained() && may_be_uncompared(own, &step->point);
 }
 
+Status HistoryService::check_no_lock_after(const wire::CutName& cut) const {
+  const Window::Step* step = window_->find(cut);
+  if (step == nullptr) return {};
+  TRY(shelf_->check_no_lock_after(step->point));
+  return leveller_->check_no_lock_after(step->point);
+}
+
 std::uint64_t HistoryService::pledged_cut() const {
   return window_->is_pledged_for(kReserveTime / 2) ? pledged_cut_ : 0;
 }
 
-void HistoryService::roll_back(const wire::CutName& cut, Callback<Status> done) {
+void HistoryService::roll_back(std::uint64_t epoch, const wire::CutName& cut,
+                               Callback<Status> done) {
   if (cut.number() == 0) return done({});
-  when_at_rest([this, cut, done = std::move(done)]() mutable {
+  when_at_rest([this, epoch, cut, done = std::move(done)]() mutable {
     if (const Status whole = check_whole(cut); !whole) return done(whole);
     if (const Status free = shelf_->check_no_lock_after(window_->find(cut)->point); !free) {
       return done(free);
     }
     env_.log.info("{}: returning the volumes to cut {}", shard_, cut.number());
     const Window::Step step = *window_->find(cut);
-    end_undone([&](const proto::Point& point, VolumeId) {
-      return is_after(point, step.point.epoch(), cut);
-    });
+    end_undone(undone_after(step.point.epoch(), cut, epoch));
     // The layers know a volume only by its name, which a later one may have taken.
     ship::VolumeSizes present;
     for (const proto::PastVolume& volume : volumes_at(step.point)) {
@@ -121,8 +131,8 @@ void HistoryService::roll_back(const wire::CutName& cut, Callback<Status> done) 
   });
 }
 
-void HistoryService::return_to_kept(const std::vector<WayBack>& cuts, undo::SetAside set_aside,
-                                    Callback<Status> done) {
+void HistoryService::return_to_kept(std::uint64_t epoch, const std::vector<WayBack>& cuts,
+                                    undo::SetAside set_aside, Callback<Status> done) {
   if (cuts.empty()) return done({});
   // A borrowed layer may have a block that never changed in this copy.
   auto keep = [set_aside = std::move(set_aside), recorder = past_->recorder()](
@@ -130,23 +140,25 @@ void HistoryService::return_to_kept(const std::vector<WayBack>& cuts, undo::SetA
     TRY(recorder->before_mend({}, image, extents));
     return set_aside(image, extents);
   };
-  when_at_rest([this, cuts, rollback = kept_.rollback(cuts, std::move(keep)),
+  when_at_rest([this, epoch, cuts, rollback = kept_.rollback(cuts, std::move(keep)),
                 done = std::move(done)]() mutable {
-    end_undone([&](const proto::Point& point, VolumeId volume) {
-      return std::ranges::any_of(cuts, [&](const WayBack& way) {
-        return is_after(point, epoch_, way.by_layer.cut()) &&
-               (std::ranges::count(way.by_layer.volumes(), std::to_underlying(volume)) > 0 ||
-                std::ranges::count(way.to_blank, volume, &Extent::volume) > 0);
-      });
-    });
+    for (const WayBack& way : cuts) {
+      proto::Undone undone = undone_after(epoch_, way.by_layer.cut(), epoch);
+      *undone.mutable_volumes() = way.by_layer.volumes();
+      for (const Extent& blank : way.to_blank) undone.add_volumes(std::to_underlying(blank.volume));
+      end_undone(undone);
+    }
     rewrite(rollback, std::move(done));
   });
 }
 
-void HistoryService::end_undone(undo::IsUndone is_undone) {
+void HistoryService::end_undone(const proto::Undone& undone) {
   if (!rule_holds("end-what-a-promotion-undoes")) return;
-  window_->end_those(is_undone);
-  shelf_->end_those(is_undone);
+  proto::Endings endings;
+  *endings.add_undone() = undone;
+  shelf_->learn(endings);
+  leveller_->look_soon();
+  watch_soon();
 }
 
 // A record that a restart could replay would undo a rollback.

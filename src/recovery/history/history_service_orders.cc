@@ -6,6 +6,7 @@
 #include "history/backup_orders.h"
 #include "history/drill_note.h"
 #include "history/history_service.h"
+#include "history/lost_blocks.h"
 #include "history/measuring.h"
 #include "history/scan.h"
 #include "history/sending.h"
@@ -24,6 +25,8 @@ namespace {
 
 constexpr Nanos kBookmarkLife = 24h;
 constexpr std::size_t kMostChangesInReply = 1024;
+constexpr const char* kMayGoBack =
+    "a promotion may yet go back past that cut, so it cannot be locked now";
 
 store::OnBad on_bad_of(const proto::Request& request) {
   return request.marks_lost_blocks() ? store::OnBad::kMark : store::OnBad::kFail;
@@ -70,11 +73,12 @@ Status HistoryService::obey(wire::CallerId id, const proto::Request& asked, Byte
     bookmark_ends_at_ = env_.clock.boot() + kBookmarkLife;
     bookmarked_layout_ = layout_().SerializeAsString();
   }
-  auto is_fellow = [this](const std::string& node) {
-    const std::string& site = config_.nodes.at(node_).site;
-    return node == partner() || node == config::seats_of(config_.shards.at(shard_), site).extra;
-  };
   proto::Reply answer;
+  auto add_endings = [&] {
+    if (!request.has_endings_hash() || request.endings_hash() == shelf_->endings().hash()) return;
+    *answer.mutable_endings() = shelf_->endings().all();
+    leveller_->look_soon();
+  };
   if (request.order_case() == proto::Request::ORDER_NOT_SET) {
     Bytes members;
     for (proto::Point& point : window_->points()) {
@@ -83,8 +87,14 @@ Status HistoryService::obey(wire::CallerId id, const proto::Request& asked, Byte
       if (before == members) point.clear_members();
       *answer.mutable_state()->add_points() = std::move(point);
     }
+    *answer.mutable_state()->mutable_undone() = shelf_->endings().all().undone();
+  } else if (request.has_offer() && !peer.is_operator && peer.guest == env::Peer::Guest::kNo) {
+    const auto why_needed = take_offer(peer.name, request.offer());
+    TRY(why_needed);
+    answer.set_why_needed(*why_needed);
+    add_endings();
   } else if (!peer.is_operator && !is_backup &&
-             !((reads_the_past || request.has_note_drill()) && is_fellow(peer.name))) {
+             !((reads_the_past || request.has_note_drill()) && is_copy(peer.name))) {
     return fail("only an operator's certificate may give orders");
   } else if (request.has_pin()) {
     return pin(id, request.pin(), request.is_pledge());
@@ -93,6 +103,7 @@ Status HistoryService::obey(wire::CallerId id, const proto::Request& asked, Byte
     answer.set_has_spare_room(free_bytes_ >= kept_free_bytes() && store_.space_wanted() == 0);
     callers_.at(id).lists_snapshots = !answer.has_same_shelf();
     if (!answer.has_same_shelf()) leveller_->look_soon();
+    add_endings();
   } else if (request.has_scan() || request.has_read() || request.has_read_all() ||
              request.has_send() || request.has_compare() || request.has_list_changes()) {
     return use_view(id, request, {});
@@ -135,9 +146,7 @@ Status HistoryService::obey(wire::CallerId id, const proto::Request& asked, Byte
     if (sole_pledger_ == id) window_->end_pledge();
     window_->reserve(kReserveTime);  // The next run will ask for the same point.
   } else if (request.has_reserve()) {
-    if (const Window::Step* step = window_->find(request.reserve())) {
-      TRY(shelf_->check_no_lock_after(step->point));
-    }
+    TRY(check_no_lock_after(request.reserve()));
     // Whichever comes first.
     const auto done = join(1, [this, id, cut = request.reserve()](const Status& kept) {
       reply_reserved(id, cut, kept);
@@ -157,6 +166,7 @@ Status HistoryService::obey(wire::CallerId id, const proto::Request& asked, Byte
 }
 
 std::string HistoryService::partner() const {
+  if (!is_copy(node_)) return "";
   return config_.partner_of(config_.shards.at(shard_), config_.nodes.at(node_));
 }
 
@@ -281,7 +291,7 @@ Status HistoryService::keep_snapshot(wire::CallerId id, const proto::Request& re
     TRY(check_lock(about, config_.history));
     if (window_->is_pledged() ||
         (inbox_ != nullptr && wire::has_two_images(inbox_->commitment().record))) {
-      return fail("a promotion may yet go back past that cut, so it cannot be locked now");
+      return fail(kMayGoBack);
     }
   }
   const proto::Point listed = std::exchange(*about.mutable_point(), caller.snapshot->point());
@@ -305,6 +315,7 @@ Status HistoryService::keep_snapshot(wire::CallerId id, const proto::Request& re
       },
       [this, id, about = std::move(about)](const Status& durable) {
         if (!durable) return reply(id, durable);
+        if (about.lock_ms() != 0 && window_->is_pledged()) return reply(id, fail(kMayGoBack));
         shelf_->keep(about, callers_.at(id).snapshot,
                      [this, id](const Status& kept) { reply(id, kept); });
         limit_old_content();
@@ -560,12 +571,17 @@ void HistoryService::pledge(wire::CallerId id, const wire::CutName& cut, store::
     if (kept) pledged_cut_ = cut.number();
     done(kept);
   };
-  reserve(cut, on_bad, [this, id, on_pledged = std::move(on_pledged)](const Status& sound) mutable {
-    if (!sound) return on_pledged(sound);
-    sole_pledger_ =
-        !window_->is_pledged() || sole_pledger_ == id ? std::optional(id) : std::nullopt;
-    window_->pledge(kReserveTime, role_.guard(std::move(on_pledged)));
-  });
+  reserve(cut, on_bad,
+          [this, id, cut, on_pledged = std::move(on_pledged)](const Status& sound) mutable {
+            if (!sound) return on_pledged(sound);
+            // A locked snapshot may have come meanwhile. None comes from now on.
+            if (const Status free = check_no_lock_after(cut); !free) return on_pledged(free);
+            leveller_->interrupt();
+            stop_taking();
+            sole_pledger_ =
+                !window_->is_pledged() || sole_pledger_ == id ? std::optional(id) : std::nullopt;
+            window_->pledge(kReserveTime, role_.guard(std::move(on_pledged)));
+          });
 }
 
 void HistoryService::reply(wire::CallerId id, const Status& outcome) {
@@ -698,6 +714,7 @@ proto::State HistoryService::state() const {
       }
     }
   }
+  state.set_has_lost_blocks(!lost_->empty());
   state.set_disk_hangs(disk_hangs());
   state.set_has_noted_drill(drill_notes_.runs_on_partner);
   state.set_drill_ended_because(drill_notes_.ended_because);

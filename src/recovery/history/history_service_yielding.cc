@@ -4,6 +4,7 @@
 
 #include "config/quantity.h"
 #include "history/history_service.h"
+#include "history/past_mender.h"
 #include "history/point_leveller.h"
 #include "history/scan.h"
 #include "history/sending.h"
@@ -82,6 +83,8 @@ void HistoryService::watch() {
   }
   window_->expire();
   shelf_->expire();
+  lost_->tend();
+  mender_->tend();
   limit_old_content();
   const bool holds = past_->log()->has_holds();
   const bool keeps = inbox_ != nullptr && !inbox_->commitment().kept.empty();
@@ -185,6 +188,7 @@ void HistoryService::yield_space() {
   // A restore's view of a shard that stands still takes nothing, so ending it frees nothing.
   const std::uint64_t spared = wanted != 0 ? 1 : std::max<std::uint64_t>(free_bytes_, 1);
   point_leveller_->give_up();
+  stop_taking();
   const bool was_regaining = leveller_->give_up({reason});
   auto goes = [&](const Snapshot& view) {
     return !is_of_a_command(view) || used_bytes(view) >= spared;
@@ -339,8 +343,8 @@ std::string HistoryService::space_problem() const {
 
 std::string HistoryService::snapshot_problem() const {
   std::string problem = shelf_->loss();
-  if (const std::string space = space_problem(); !space.empty()) {
-    problem += (problem.empty() ? "" : "; ") + space;
+  for (const std::string& more : {mender_->problem(), space_problem()}) {
+    if (!more.empty()) problem += (problem.empty() ? "" : "; ") + more;
   }
   return problem.empty() ? "" : fmt::format("on {}, {}", node_, problem);
 }
@@ -348,16 +352,8 @@ std::string HistoryService::snapshot_problem() const {
 void HistoryService::describe_problems(admin::proto::ShardStatus& status) const {
   shelf_->describe(status);
   leveller_->describe(status);
-  const std::string& extra =
-      config::seats_of(config_.shards.at(shard_), config_.nodes.at(node_).site).extra;
-  // A move waits on this answer. A copy that left and joins again may have stayed open throughout.
-  if (extra == node_) leveller_->look_soon();
-  if (!extra.empty()) {
-    const std::vector<proto::Point> points = window_->points();
-    const auto oldest =
-        std::ranges::find_if(points, [](auto& one) { return one.evicted().empty(); });
-    if (oldest != points.end())
-      status.mutable_history()->set_oldest_point_unix_ms(oldest->unix_ms());
+  if (!config::seats_of(config_.shards.at(shard_), config_.nodes.at(node_).site).extra.empty()) {
+    follow_move(*status.mutable_history());
   }
   // At a source, a second copy that is not fed reports nothing, and has no store once it is wiped.
   if (is_serving_) leveller_->mark_unshared(status);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/join.h"
+#include "history/endings.h"
 #include "undo/protocol.h"
 
 namespace tidemark::history {
@@ -21,6 +22,29 @@ auto gather(const Lines& lines, Callback<Answers> done) {
     (*answers)[line] = std::move(answer);
     one_done();
   };
+}
+
+// A copy that has just returned has yet to hear from the other which of its points were discarded.
+void drop_undone_points(const Lines& lines, Answers& answers) {
+  std::multimap<std::string, proto::Undone> undone;  // By shard.
+  for (std::size_t i = 0; i < lines.size(); ++i) {
+    if (!answers[i]) continue;
+    for (const auto& one : answers[i]->reply.state().undone())
+      undone.emplace(lines[i]->shard(), one);
+  }
+  for (std::size_t i = 0; i < lines.size(); ++i) {
+    const auto [first, last] = undone.equal_range(lines[i]->shard());
+    if (!answers[i] || first == last) continue;
+    proto::State& state = *answers[i]->reply.mutable_state();
+    wire::Members members;
+    for (proto::Point& point : std::exchange(*state.mutable_points(), {})) {
+      if (point.has_members()) members = point.members();
+      *point.mutable_members() = members;
+      if (std::none_of(first, last, [&](const auto& one) { return undoes(one.second, point); })) {
+        *state.add_points() = std::move(point);
+      }
+    }
+  }
 }
 
 }  // namespace
@@ -114,7 +138,10 @@ SiteLines::SiteLines(env::Env env, const config::Config& config,
 
 void SiteLines::describe(Callback<Answers> done, const proto::Request& request) const {
   ask_all(all_, request, kFirstPatience + kPatiencePerHandshake * std::ssize(all_),
-          std::move(done));
+          [lines = all_, done = std::move(done)](Answers answers) mutable {
+            drop_undone_points(lines, answers);
+            done(std::move(answers));
+          });
 }
 
 }  // namespace tidemark::history

@@ -15,16 +15,15 @@ constexpr Nanos kPatience = 10s;
 }  // namespace
 
 PointLeveller::PointLeveller(env::Env env, Past& past, Window& window, env::Worker& worker,
-                             ShelfLeveller::Copy copy, Rules rules)
+                             ShelfLeveller::Copy copy)
     : env_(env),
       past_(past),
       window_(window),
       worker_(worker),
       copy_(std::move(copy)),
-      rules_(std::move(rules)),
       rest_(kInterval),
       timer_(env.loop.timer([this] { look(); })) {
-  timer_->set(rest_);
+  timer_->set(copy_.is_offered ? 0ns : rest_);
 }
 
 void PointLeveller::give_up() {
@@ -47,15 +46,10 @@ void PointLeveller::look() {
   });
 }
 
-bool PointLeveller::is_sound_there(const proto::Point& point) const {
-  return point.is_regained() || (!may_be_uncompared(partner_, &point) &&
-                                 !may_be_uncompared(partner_.second_copy(), &point));
-}
-
 void PointLeveller::ask_for_next() {
-  while (unseen_ > 0 && window_.takes_points() && rules_.may_regain_from(partner_)) {
+  while (unseen_ > 0 && window_.takes_points() && copy_.may_regain_points_from(partner_)) {
     const proto::Point& point = partner_.points(--unseen_);
-    if (!window_.lacks(point) || !is_sound_there(point)) continue;
+    if (!window_.lacks(point) || !is_sound_on(partner_, point)) continue;
     if (!copy_.has_room()) break;
     proto::Request request;
     *request.mutable_pin()->mutable_back_to() = point.cut();
@@ -85,9 +79,10 @@ void PointLeveller::regain(proto::Point point, const undo::PastVolumes& theirs) 
   if (theirs.empty() || !present || !window_.lacks(point)) return ask_for_next();
   const undo::Hold::Terms terms = terms_of(order.about, undo::Hold::Kind::kPoint);
   const Window::Step* next = window_.next_after(point, order.about.volumes());
-  if (next != nullptr && !rules_.doubts(next->point.cut())) {
+  if (next != nullptr && !copy_.doubts(next->point.cut())) {
     for (const proto::Point& there : partner_.points()) {
-      if (wire::cut_of(there.cut()) == wire::cut_of(next->point.cut()) && is_sound_there(there)) {
+      if (wire::cut_of(there.cut()) == wire::cut_of(next->point.cut()) &&
+          is_sound_on(partner_, there)) {
         order.base_cut = there.cut();
       }
     }

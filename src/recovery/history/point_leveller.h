@@ -10,15 +10,12 @@ namespace tidemark::history {
 
 class PointLeveller {
  public:
-  struct Rules {
-    std::function<bool(const proto::State& partner)> may_regain_from;
-    std::function<bool(const wire::CutName&)> doubts;  // This copy's own point.
-  };
-
   PointLeveller(env::Env env, Past& past, Window& window, env::Worker& worker,
-                ShelfLeveller::Copy copy, Rules rules);
+                ShelfLeveller::Copy copy);
 
   void give_up();  // What is under way. It waits before the next look.
+  bool is_regaining() const { return regaining_.has_value(); }
+  const std::string& obstacle() const { return obstacle_; }  // That the last look has met.
 
  private:
   void look();
@@ -26,14 +23,12 @@ class PointLeveller {
   void regain(proto::Point point, const undo::PastVolumes& theirs);
   void on_regained(const Result<undo::Held>& hold);
   void end_look(const Error& obstacle);
-  bool is_sound_there(const proto::Point& point) const;
 
   env::Env env_;
   Past& past_;
   Window& window_;
   env::Worker& worker_;
   ShelfLeveller::Copy copy_;
-  Rules rules_;
   std::optional<Line> line_;
   proto::State partner_;  // As of this look.
   int unseen_ = 0;        // So many of its points, the oldest, are still to be looked at.

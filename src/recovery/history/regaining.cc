@@ -2,6 +2,7 @@
 
 #include "base/zeroes.h"
 #include "history/sending.h"
+#include "history/uncompared.h"
 #include "undo/protocol.h"
 
 namespace tidemark::history {
@@ -11,6 +12,22 @@ constexpr Nanos kPatience = 1min;
 constexpr std::size_t kListedInJob = 4096;
 // A longer one may be a trim of holes, which only a comparison passes without reading.
 constexpr std::uint64_t kLongestListedExtent = 256 * kMiB;
+
+// Tiles the extent, and says of each run whether it is a block with a mark.
+std::vector<std::pair<Extent, bool>> split_at_marks(Extent rest, ByteView data) {
+  std::vector<std::pair<Extent, bool>> runs;
+  while (const auto block = store::find_mark(rest.volume, rest.offset, data)) {
+    const std::uint64_t begin = std::max(*block, rest.offset);
+    const std::uint64_t end = std::min(*block + store::kBlockBytes, rest.end());
+    if (begin > rest.offset)
+      runs.push_back({{rest.volume, rest.offset, begin - rest.offset}, false});
+    runs.push_back({{rest.volume, begin, end - begin}, true});
+    data.remove_prefix(end - rest.offset);
+    rest = {rest.volume, end, rest.end() - end};
+  }
+  if (rest.length != 0) runs.emplace_back(rest, false);
+  return runs;
+}
 
 }  // namespace
 
@@ -74,10 +91,22 @@ void Regaining::pin() {
   } else {
     about().keeps_only_changes() ? pin.set_since(about().id()) : pin.set_snapshot(about().id());
   }
-  line_.ask(request, {}, kPatience, then([this, create] {
-              worker_.compute(create,
-                              then([this] { order_.base_cut ? list_changes(0, 0) : compare(); }));
+  line_.ask(request, {}, kPatience, then([this, create](const Answer& answer) {
+              worker_.compute(create, then([this, pinned = answer.reply] {
+                                if (!order_.lost.empty()) return list_lost(pinned);
+                                order_.base_cut ? list_changes(0, 0) : compare();
+                              }));
             }));
+}
+
+void Regaining::list_lost(const proto::Reply& pinned) {
+  std::set<VolumeId> volumes;
+  for (const proto::PastVolume& volume : pinned.volumes()) volumes.insert(volume_id(volume.name()));
+  if (!is_sound_on(pinned.state(), pinned.pinned())) volumes.clear();
+  for (backlog::ExtentSet::Reader lost(order_.lost); const auto extent = lost.next();) {
+    if (volumes.contains(extent->volume)) listed_.add(*extent);
+  }
+  take_list();
 }
 
 void Regaining::compare() {
@@ -136,7 +165,7 @@ void Regaining::step() {
     }));
   }
   proto::Request request;
-  request.set_marks_lost_blocks(true);
+  request.set_marks_lost_blocks(order_.takes_marks);
   std::vector<Piece> pieces;
   for (std::uint64_t bytes = 0; !pieces_.empty() && std::ssize(pieces) < undo::kMostRangesInRead;
        pieces_.pop_front()) {
@@ -193,32 +222,52 @@ void Regaining::write_list(backlog::Place from) {
   worker_.compute(work, then([this, next = backlog::end_of(extents.back())] { write_list(next); }));
 }
 
-void Regaining::write(std::vector<Piece> pieces, Bytes content) {
-  auto work = [folder = log_->folder(), writer = writer_, spare_bytes = order_.spare_bytes,
-               pieces = std::move(pieces), content = std::move(content)]() -> Status {
+void Regaining::write(const std::vector<Piece>& pieces, Bytes content) {
+  struct Written {
+    std::vector<Extent> marks;
+    bool has_more = false;
+  };
+  auto work = [folder = log_->folder(), writer = writer_, spare_bytes = order_.spare_bytes, pieces,
+               skips_marks = !order_.lost.empty(),
+               content = std::move(content)]() -> Result<Written> {
     const auto free = folder.disk.free_bytes(folder.path);
     TRY(free);
     if (*free < spare_bytes + content.size()) return fail("the disk has no room for it");
+    Written written;
     ByteView rest = content;
     for (const auto& [extent, is_zeroes] : pieces) {
       const std::uint64_t bytes = is_zeroes ? 0 : extent.length;
       if (bytes > rest.size()) return fail("the other copy sent too little");
       const ByteView data = rest.substr(0, bytes);
-      TRY((*writer)->add(extent, tidemark::is_zeroes(data) ? ByteView{} : data));
       rest.remove_prefix(bytes);
+      for (const auto& [run, is_mark] : split_at_marks(extent, data)) {
+        if (is_mark && skips_marks) continue;
+        is_mark ? written.marks.push_back(run) : void(written.has_more = true);
+        const ByteView part = data.substr(run.offset - extent.offset, run.length);
+        TRY((*writer)->add(run, tidemark::is_zeroes(part) ? ByteView{} : part));
+      }
     }
-    return {};
+    return written;
   };
-  worker_.compute(std::move(work), then([this] { step(); }));
+  worker_.compute(std::move(work), then([this](const Written& written) {
+                    for (const Extent& mark : written.marks) marks_.add(mark);
+                    has_gained_ |= written.has_more;
+                    step();
+                  }));
 }
 
 void Regaining::finish() {
+  if (!order_.lost.empty() && !has_gained_) {
+    return then([] {})(
+        Status(std::unexpected(Error{"the other copy has lost that too", store::kBadBlock})));
+  }
   worker_.compute([folder = log_->folder(), writer = writer_] { return (*writer)->finish(folder); },
                   then([this](const std::shared_ptr<undo::Span>& overlay) {
                     const undo::Hold& base = *order_.base->hold();
                     undo::Hold::Terms terms = base.terms();
                     terms.only_lists = about().keeps_only_changes();
                     const undo::Held hold = log_->hold_like(base, terms, overlay);
+                    if (!marks_.empty()) log_->suspect({{overlay->first(), marks_}});
                     then([&] { std::exchange(done_, {})(hold); })(hold->health());
                   }));
 }

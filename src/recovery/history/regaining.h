@@ -29,6 +29,10 @@ class Regaining {
     // Of a point, if `base` is a point that both copies have. The other then lists what differs,
     // where a comparison would read all that has changed since.
     std::optional<wire::CutName> base_cut;
+    // If any: `base` is this copy's own hold of it, and only these are fetched, unless they are
+    // lost there too. It fails with kBadBlock if they all are.
+    backlog::ExtentSet lost;
+    bool takes_marks = true;  // Or else it fails at one.
   };
 
   // `done` runs later, may destroy this, and must take over the hold, which is durable.
@@ -48,13 +52,14 @@ class Regaining {
   template <typename Next>
   auto then(Next next);
   void pin();
+  void list_lost(const proto::Reply& pinned);
   void compare();
   void note(const compare::Differences& found);
   void step();
   void list_changes(int volume, std::uint64_t from);
   void take_list();
   void write_list(backlog::Place from);
-  void write(std::vector<Piece> pieces, Bytes content);
+  void write(const std::vector<Piece>& pieces, Bytes content);
   void finish();
 
   env::Env env_;
@@ -67,8 +72,10 @@ class Regaining {
   std::shared_ptr<std::optional<undo::OverlayWriter>> writer_;  // The worker's.
   std::optional<compare::Comparer> comparer_;
   std::deque<Piece> pieces_;  // That differ, in order. No more than the comparer gives at once.
+  backlog::ExtentSet marks_;  // That the overlay has.
+  bool has_gained_ = false;   // Anything else.
   backlog::ExtentSet listed_;
-  std::optional<backlog::Place> untaken_;  // Of that, with `base_cut`.
+  std::optional<backlog::Place> untaken_;  // Of that, with `base_cut` or `lost`.
   Lifetime lifetime_;
 };
 

@@ -82,19 +82,21 @@ bool Shelf::is_pledged(const Entry& entry) const {
 }
 
 // As with --keep, the time must have passed by both clocks.
+bool Shelf::is_locked(const proto::NamedSnapshot& about, Nanos age) const {
+  const Nanos time = about.lock_ms() * 1ms;
+  return time > 0ns && !about.is_unconfirmed() &&
+         (age < time || env_.clock.wall() - about.created_unix_ms() * 1ms < time);
+}
+
 bool Shelf::is_locked(const Entry& entry) const {
-  const Nanos time = entry.about.lock_ms() * 1ms;
-  return entry.hold && time > 0ns && !entry.about.is_unconfirmed() &&
-         (age_of(entry) < time || env_.clock.wall() - entry.about.created_unix_ms() * 1ms < time);
+  return entry.hold && is_locked(entry.about, age_of(entry));
 }
 
 Status Shelf::check_no_lock_after(const proto::Point& point) const {
   for (const Entry& entry : entries_) {
-    if (!is_locked(entry) || undo::order_of(entry.about.point()) <= undo::order_of(point)) continue;
-    return fail(
-        "going back would end snapshot {}, which is locked: promote a later cut, and then "
-        "use `tidemark rollback`",
-        entry.about.name());
+    proto::NamedSnapshot about = entry.about;
+    about.set_is_locked(is_locked(entry));
+    TRY(check_spares_lock(point, about));
   }
   return {};
 }
@@ -138,8 +140,10 @@ Result<std::unique_ptr<Shelf>> Shelf::open(env::Env env, Past& past, Copy copy,
     return shelf;
   }
   if (!stored->all().empty()) TRY(wire::check_format(shelf->copy_.path, stored->format(), kFormat));
+  shelf->endings_.merge(stored->endings());
   if (stored->store_id() != shelf->copy_.store_id) return shelf;
   for (const proto::NamedSnapshot& about : stored->all()) shelf->take_up(about, found);
+  shelf->follow_endings();
   if (!shelf->is_unstored_) past.log()->note_stored(shelf->holds());
   return shelf;
 }
@@ -167,6 +171,7 @@ void Shelf::note_place(Entry& entry) const {
 
 void Shelf::take_up(const proto::NamedSnapshot& about, const Found& found) {
   Entry& entry = entries_.emplace_back(Entry{.about = about, .born_at = birth_of(about)});
+  endings_.note(about);  // Releases up to 0.3.0 kept no such record.
   if (!about.ended_because().empty()) return;
   if (found.overlays.contains(about.id())) {
     const std::uint64_t layer = about.overlays().empty() ? about.layer() : about.base_layer();
@@ -181,6 +186,10 @@ void Shelf::take_up(const proto::NamedSnapshot& about, const Found& found) {
 }
 
 void Shelf::store(Callback<Status> done) {
+  for (Entry& entry : entries_) {
+    if (entry.hold) entry.about.set_age_ms(age_of(entry) / 1ms);
+    endings_.note(entry.about);
+  }
   for (const bool awaits : {false, true}) {
     auto has_ended = [&](const Entry& one) {
       return !one.hold && one.about.awaits_partner() == awaits;
@@ -193,11 +202,10 @@ void Shelf::store(Callback<Status> done) {
   proto::NamedSnapshots stored;
   stored.set_format(kFormat);
   stored.set_store_id(copy_.store_id);
-  for (Entry& entry : entries_) {
-    if (entry.hold) entry.about.set_age_ms(age_of(entry) / 1ms);
-    *stored.add_all() = entry.about;
-  }
+  for (const Entry& entry : entries_) *stored.add_all() = entry.about;
+  *stored.mutable_endings() = endings_.all();
   is_unstored_ = false;
+  ++stores_under_way_;
   if (!worker_) worker_ = env_.loop.worker("snapshots", env::Priority::kBackground);
   worker_->compute(
       [&disk = env_.disk, path = copy_.path, stored = std::move(stored)] {
@@ -211,6 +219,7 @@ void Shelf::store(Callback<Status> done) {
       [this, holds = holds(), done = std::move(done)](const Status& written) mutable {
         if (written) past_.log()->note_stored(std::move(holds));
         is_unstored_ |= !written;
+        --stores_under_way_;
         if (done) done(written);
       });
 }
@@ -313,6 +322,16 @@ void Shelf::remove(const proto::DeleteSnapshots& order, Callback<Status> done) {
     delete_entry(entry, order.keeps_changes(), "it was deleted");
     if (order.is_gone_from_partner()) entry.about.clear_awaits_partner();
   }
+  // A copy that is away may have one that this one lacks.
+  for (const std::uint64_t id : order.ids()) {
+    if (std::ranges::any_of(entries_, [&](const Entry& one) { return one.about.id() == id; })) {
+      continue;
+    }
+    proto::NamedSnapshot unseen;
+    unseen.set_id(id);
+    order.keeps_changes() ? unseen.set_keeps_only_changes(true) : unseen.set_is_deleted(true);
+    endings_.note(unseen);
+  }
   damage_.clear();
   past_.tend();
   store(std::move(done));
@@ -320,6 +339,7 @@ void Shelf::remove(const proto::DeleteSnapshots& order, Callback<Status> done) {
 
 // A wall clock can be wrong for good, so the time must also have been seen to pass.
 void Shelf::expire() {
+  follow_endings();
   for (Entry& entry : entries_) {
     if (!entry.hold) continue;
     const Nanos time = entry.about.keep_ms() * 1ms;
@@ -344,16 +364,6 @@ void Shelf::give_up_oldest(Among among, const std::string& reason) {
   for (Entry& entry : entries_) {
     if (&entry == oldest) end(entry, reason);
   }
-}
-
-void Shelf::end_those(undo::IsUndone is_undone) {
-  for (Entry& entry : entries_) {
-    auto loses = [&](VolumeId volume) { return is_undone(entry.about.point(), volume); };
-    if (!entry.hold || std::ranges::none_of(entry.hold->terms().volumes, loses)) continue;
-    entry.about.set_is_deleted(true);
-    end(entry, "a promotion went back past it");
-  }
-  if (is_unstored_) store();
 }
 
 // One that keeps only a list frees little, so it is the last of the expendable ones.
@@ -445,6 +455,15 @@ proto::NamedSnapshot Shelf::present_part_of(const Entry& entry) const {
     }
   }
   return about;
+}
+
+std::vector<std::pair<proto::NamedSnapshot, undo::Held>> Shelf::readable() const {
+  std::vector<std::pair<proto::NamedSnapshot, undo::Held>> all;
+  for (const Entry& entry : entries_) {
+    if (!entry.hold || !entry.check_readable()) continue;
+    all.emplace_back(present_part_of(entry), entry.hold).first.set_is_locked(is_locked(entry));
+  }
+  return all;
 }
 
 void Shelf::describe(proto::State& state) const {

@@ -6,6 +6,7 @@
 
 #include "history/changed_blocks.h"
 #include "history/drill.h"
+#include "history/endings.h"
 #include "history/overdue.h"
 #include "history/past.h"
 #include "status/admin.pb.h"
@@ -29,6 +30,7 @@ class Shelf {
     std::function<bool(const proto::NamedSnapshot&)>
         is_needed;  // By a rollback that has not ended.
     std::function<bool(const proto::NamedSnapshot&)> may_expire;
+    std::function<void()> on_undone;  // It has heard of a promotion that went back.
   };
 
   // Those that end rather than let replication wait for disk space, or all that no rollback needs.
@@ -49,6 +51,9 @@ class Shelf {
   ~Shelf();
 
   bool is_unstored() const { return is_unstored_; }  // Then expire() tries again.
+  bool is_stored() const { return !is_unstored_ && stores_under_way_ == 0; }
+  // Those that can be read, as they can be now.
+  std::vector<std::pair<proto::NamedSnapshot, undo::Held>> readable() const;
   void describe(proto::State& state) const;
   void describe(admin::proto::ShardStatus& status) const;
   std::uint64_t bytes() const;  // Of the undo log from the oldest on, and of overlays.
@@ -74,7 +79,6 @@ class Shelf {
   void remove(const proto::DeleteSnapshots& order, Callback<Status> done);
   void expire();  // Call it often.
   void give_up_oldest(Among among, const std::string& reason);
-  void end_those(undo::IsUndone is_undone);
 
   // It ends with the snapshot. With `is_pledge`, the snapshot lasts for as long as it does.
   Result<std::shared_ptr<Snapshot>> view_of(std::uint64_t id, bool is_pledge,
@@ -85,15 +89,22 @@ class Shelf {
   Result<std::shared_ptr<nbd::Export>> open(const std::string& asked_name);
 
   // --- Keeping level with the site's other copy. `theirs` is as that describes it.
+  const Endings& endings() const { return endings_; }
+  // Adds to those, and ends the snapshots that they cover. A locked one ends only with its lock.
+  void learn(const proto::Endings& endings);
+  void note_holder(const std::string& node);
   bool has_news() const;  // It keeps some, or the other may keep one that has ended here.
   std::uint64_t fingerprint() const;  // Equal if both keep the same.
   void learn_from(
-      const std::vector<proto::NamedSnapshot>& theirs);  // Deletions, ages, confirmations.
-  bool lacks(const proto::NamedSnapshot& theirs) const;
+      const std::vector<proto::NamedSnapshot>& theirs);      // Deletions, ages, confirmations.
+  bool is_locked(const proto::NamedSnapshot& theirs) const;  // Also by what this copy knows.
+  bool lacks(const proto::NamedSnapshot& theirs) const;      // And it has not ended.
   // A new hold, of the volumes of `about`, on the next later snapshot that has them all. Or null.
   undo::Held hold_next_after(const proto::NamedSnapshot& about) const;
   void regain(proto::NamedSnapshot about,
               const undo::Held& hold);  // It takes over the durable hold.
+  // The same for one that was mended. False if none has the `old` hold.
+  bool replace(const undo::Held& old, const undo::Held& mended);
 
  private:
   struct Reader {
@@ -117,6 +128,8 @@ class Shelf {
   std::vector<undo::Held> holds() const;
   bool is_pledged(const Entry& entry) const;
   bool is_locked(const Entry& entry) const;
+  bool is_locked(const proto::NamedSnapshot& about, Nanos age) const;
+  void follow_endings();
   void take_up(const proto::NamedSnapshot& about, const Found& found);
   void note_place(Entry& entry) const;  // Of its hold, for the file.
   void delete_entry(Entry& entry, bool keeps_changes, const std::string& reason);
@@ -138,7 +151,9 @@ class Shelf {
   Copy copy_;
   std::list<Entry> entries_;  // As they came.
   std::string damage_;        // Of the file, until the next order.
+  Endings endings_;
   bool is_unstored_ = false;
+  int stores_under_way_ = 0;
   std::unique_ptr<env::Worker> worker_;
 };
 

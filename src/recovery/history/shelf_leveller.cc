@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/rules.h"
 #include "history/snapshot_list.h"
 #include "status/locks.h"
 #include "undo/protocol.h"
@@ -24,11 +25,11 @@ ShelfLeveller::ShelfLeveller(env::Env env, Past& past, Shelf& shelf, env::Worker
       worker_(worker),
       copy_(std::move(copy)),
       timer_(env.loop.timer([this] { look(); })) {
-  if (shelf_.has_news() || copy_.is_joining()) look_soon();
+  if (shelf_.has_news() || shelf_.endings().hash() != 0 || copy_.is_joining()) look_soon();
 }
 
 void ShelfLeveller::look_soon() {
-  if (!is_asking_ && !timer_->is_set()) timer_->set(0ns);
+  if (!is_asking_ && (is_idle_ || !timer_->is_set())) timer_->set(0ns);
 }
 
 void ShelfLeveller::look() {
@@ -42,18 +43,26 @@ void ShelfLeveller::look() {
   proto::Request request;
   request.set_lists_snapshots(true);
   request.set_compare_shelves(shelf_.fingerprint());
+  if (!copy_.is_offered) request.set_endings_hash(shelf_.endings().hash());
   is_asking_ = true;
   line_->ask(request, {}, kPatience,
              [this, asked = request.compare_shelves(),
               now = env_.clock.steady()](const Result<Answer>& answer) {
                is_asking_ = false;
                failures_ = answer ? 0 : std::min(failures_ + 1, kFailuresOfAbsence);
+               if (answer && !copy_.is_offered && rule_holds("endings-go-with-a-copy")) {
+                 shelf_.learn(answer->reply.endings());
+               }
                if (answer && asked == shelf_.fingerprint()) {
                  safe_at_ = now;
                  take_in(answer->reply);
                }
-               shelf_.has_news() || !wanted_.empty() || copy_.is_joining() ? timer_->set(kInterval)
-                                                                           : line_.reset();
+               const bool is_needed = (shelf_.has_news() && !copy_.is_offered) ||
+                                      !wanted_.empty() || copy_.is_joining();
+               const bool has_endings = shelf_.endings().hash() != 0 && !copy_.is_offered;
+               is_idle_ = !is_needed && answer && answer->reply.has_same_shelf() &&
+                          !answer->reply.has_endings();
+               is_needed || has_endings ? timer_->set(kInterval) : line_.reset();
              });
 }
 
@@ -62,11 +71,12 @@ void ShelfLeveller::take_in(const proto::Reply& reply) {
   if (reply.has_same_shelf()) shelf_.describe(same);
   const std::vector<proto::NamedSnapshot> theirs =
       snapshots_in(reply.has_same_shelf() ? same : reply.state());
-  shelf_.learn_from(theirs);
+  if (!copy_.is_offered) shelf_.learn_from(theirs);
   std::map<std::uint64_t, Wanted> before = std::exchange(wanted_, {});
   safe_on_partner_.clear();
   for (const proto::NamedSnapshot& about : theirs) {
     if (reply.has_spare_room() && !about.volumes().empty()) safe_on_partner_.insert(about.name());
+    if (copy_.is_offered && about.keeps_only_changes()) continue;
     if (shelf_.lacks(about)) (wanted_[about.id()] = before[about.id()]).about = about;
   }
   if (regaining_ && !wanted_.contains(regaining_->about().id())) regaining_.reset();
@@ -120,6 +130,19 @@ void ShelfLeveller::on_regained(const Result<undo::Held>& hold) {
   wanted.obstacle = hold.error().message;
   wanted.rest = std::clamp(2 * wanted.rest, kInterval, kLongestRest);
   wanted.next_try_at = env_.clock.steady() + wanted.rest;
+}
+
+std::string ShelfLeveller::obstacle_to(std::uint64_t id) const {
+  return wanted_.contains(id) ? wanted_.at(id).obstacle : "";
+}
+
+Status ShelfLeveller::check_no_lock_after(const proto::Point& point) const {
+  for (const Wanted& wanted : std::views::values(wanted_)) {
+    proto::NamedSnapshot about = wanted.about;
+    about.set_is_locked(shelf_.is_locked(about));
+    TRY(check_spares_lock(point, about));
+  }
+  return {};
 }
 
 bool ShelfLeveller::give_up(const Error& reason) {

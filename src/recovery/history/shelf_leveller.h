@@ -1,7 +1,7 @@
 // Keeps a copy's named snapshots level with those of the shard's other copy in the site: it takes
 // over the deletions that it missed, and regains the snapshots that it lacks, one at a time.
 //
-// A copy asks the other every few seconds while it has something to tell or to get. One that has
+// A copy asks the other every few seconds while it has anything to tell or to get. One that has
 // nothing is silent until the other's question shows that they differ. Loop thread only.
 #pragma once
 
@@ -25,11 +25,17 @@ class ShelfLeveller {
     std::uint64_t spare_bytes = 0;  // It leaves so much of the disk free.
     // It is moving here, so the other copy does not ask it.
     std::function<bool()> is_joining = [] { return false; };
+    std::function<bool(const proto::State& partner)> may_regain_points_from;
+    std::function<bool(const wire::CutName&)> doubts;  // This copy's own point.
+    bool is_offered = false;  // `partner` is no member that stays: see offers.h.
   };
 
   ShelfLeveller(env::Env env, Past& past, Shelf& shelf, env::Worker& worker, Copy copy);
 
   void look_soon();  // Call it when either shelf may have changed.
+  bool is_regaining() const { return regaining_.has_value(); }
+  std::string obstacle_to(std::uint64_t id) const;  // To regaining that one, if any is known.
+  Status check_no_lock_after(const proto::Point& point) const;  // Of those that it lacks.
   // These end the regaining that is under way: of any snapshot, or of one of these.
   void interrupt() { regaining_.reset(); }
   bool give_up(const Error& reason);  // It waits before the next try. False if there was none.
@@ -61,7 +67,8 @@ class ShelfLeveller {
   Copy copy_;
   std::optional<Line> line_;
   bool is_asking_ = false;
-  int failures_ = 0;  // To ask it, in a row.
+  bool is_idle_ = false;  // It asks again only in case the other copy forgets the endings.
+  int failures_ = 0;      // To ask it, in a row.
   std::set<std::string> safe_on_partner_;
   Nanos safe_at_ = Nanos::min();
   std::map<std::uint64_t, Wanted> wanted_;  // By id.

@@ -4,10 +4,41 @@
 #include <algorithm>
 #include <array>
 
+#include "base/rules.h"
 #include "history/shelf.h"
 #include "undo/protocol.h"
 
 namespace tidemark::history {
+
+void Shelf::learn(const proto::Endings& endings) {
+  const int undone = endings_.all().undone_size();
+  if (endings.ByteSizeLong() == 0 || !endings_.merge(endings)) return;
+  follow_endings();
+  store();
+  if (endings_.all().undone_size() > undone) copy_.on_undone();
+}
+
+void Shelf::note_holder(const std::string& node) {
+  if (endings_.note_holder(node)) store();
+}
+
+// Of one that has expired there, it takes only the age: each copy goes by its own wall clock.
+void Shelf::follow_endings() {
+  for (Entry& entry : entries_) {
+    if (!entry.hold) continue;
+    const proto::Endings::Snapshot& ended = endings_.of(entry.about.id());
+    entry.born_at = std::min<Nanos>(entry.born_at, env_.clock.boot() - ended.age_ms() * 1ms);
+    if (is_locked(entry) && rule_holds("no-order-ends-a-locked-snapshot")) continue;
+    const bool was_deleted =
+        ended.is_deleted() || (ended.keeps_only_changes() && !entry.about.keeps_only_changes());
+    if (endings_.undoes(entry.about)) {
+      delete_entry(entry, false, "a promotion went back past it");
+    } else if (was_deleted && !is_pledged(entry)) {
+      delete_entry(entry, !ended.is_deleted(), "it was deleted");
+      is_unstored_ = true;
+    }
+  }
+}
 
 bool Shelf::has_news() const {
   return std::ranges::any_of(
@@ -28,6 +59,9 @@ std::uint64_t Shelf::fingerprint() const {
 
 // Not what has expired there: each copy goes by its own clock.
 void Shelf::learn_from(const std::vector<proto::NamedSnapshot>& theirs) {
+  for (const proto::NamedSnapshot& other : theirs) {  // Releases up to 0.3.0 send no endings.
+    if (rule_holds("endings-go-with-a-copy")) is_unstored_ |= endings_.note(other);
+  }
   for (Entry& entry : entries_) {
     const auto other = std::ranges::find(theirs, entry.about.id(), &proto::NamedSnapshot::id);
     const bool is_known = other != theirs.end();
@@ -52,17 +86,22 @@ void Shelf::learn_from(const std::vector<proto::NamedSnapshot>& theirs) {
   if (is_unstored_) store();
 }
 
+// A copy counts no time for which it was down.
+bool Shelf::is_locked(const proto::NamedSnapshot& theirs) const {
+  return theirs.is_locked() &&
+         is_locked(theirs, std::max(theirs.age_ms(), endings_.of(theirs.id()).age_ms()) * 1ms);
+}
+
 bool Shelf::lacks(const proto::NamedSnapshot& theirs) const {
   if (theirs.volumes().empty() || theirs.is_being_made() ||
       !undo::check_snapshot_name(theirs.name())) {
     return false;
   }
+  if (endings_.covers(theirs) && !is_locked(theirs)) return false;
   return std::ranges::none_of(entries_, [&](const Entry& entry) {
-    const proto::NamedSnapshot& own = entry.about;
-    return own.id() == theirs.id() &&
-           (own.is_deleted() || own.has_expired() ||
-            (own.keeps_only_changes() && !theirs.keeps_only_changes()) ||
-            present_part_of(entry).volumes_size() >= theirs.volumes_size());
+    return entry.about.id() == theirs.id() && entry.hold && entry.hold->health() &&
+           (theirs.keeps_only_changes() || !entry.about.keeps_only_changes()) &&
+           present_part_of(entry).volumes_size() >= theirs.volumes_size();
   });
 }
 
@@ -81,8 +120,10 @@ undo::Held Shelf::hold_next_after(const proto::NamedSnapshot& about) const {
   return next != nullptr ? past_.log()->hold_like(*next->hold, terms) : nullptr;
 }
 
-// It may have had the snapshot before, or have it with fewer volumes.
+// It may have had the snapshot before, or have it with fewer volumes. Or the snapshot may have come
+// from another copy meanwhile, or have ended.
 void Shelf::regain(proto::NamedSnapshot about, const undo::Held& hold) {
+  if (!lacks(about)) return past_.log()->release(hold);
   const auto known =
       std::ranges::find(entries_, about.id(), [](const Entry& one) { return one.about.id(); });
   Entry& entry = known != entries_.end() ? *known : entries_.emplace_back();
@@ -96,6 +137,20 @@ void Shelf::regain(proto::NamedSnapshot about, const undo::Held& hold) {
   entry.exports.reset();
   note_place(entry);
   store();
+}
+
+bool Shelf::replace(const undo::Held& old, const undo::Held& mended) {
+  const auto entry = std::ranges::find(entries_, old, &Entry::hold);
+  if (entry == entries_.end()) return false;
+  // A start wants the hold to have each volume that is listed.
+  proto::NamedSnapshot left = present_part_of(*entry);
+  entry->about.mutable_volumes()->Swap(left.mutable_volumes());
+  entry->about.mutable_point()->Swap(left.mutable_point());
+  past_.log()->release(std::exchange(entry->hold, mended));
+  entry->exports.reset();
+  note_place(*entry);
+  store();
+  return true;
 }
 
 }  // namespace tidemark::history

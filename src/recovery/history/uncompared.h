@@ -12,4 +12,10 @@ inline bool may_be_uncompared(const proto::State& copy, const proto::Point* poin
   return copy.follows_a_trust() || (point != nullptr && until != 0 && point->unix_ms() <= until);
 }
 
+// Whether another copy may regain that point of this one's.
+inline bool is_sound_on(const proto::State& copy, const proto::Point& point) {
+  return point.is_regained() ||
+         (!may_be_uncompared(copy, &point) && !may_be_uncompared(copy.second_copy(), &point));
+}
+
 }  // namespace tidemark::history

@@ -110,6 +110,14 @@ proto::Point Window::point_of(const Step& step) const {
   return point;
 }
 
+undo::PastVolumes Window::volumes_left_of(const Step& step) const {
+  undo::PastVolumes left;
+  for (const proto::PastVolume& volume : step.volumes) {
+    if (copy_.still_has(volume) && step.hold->has(volume_id(volume.name()))) *left.Add() = volume;
+  }
+  return left;
+}
+
 std::vector<proto::Point> Window::points() const {
   std::vector<proto::Point> points;
   for (const Step& step : steps_) {
@@ -384,9 +392,9 @@ void Window::give_up_database_of(VolumeId volume, const std::string& reason) {
   }
 }
 
-void Window::end_those(undo::IsUndone is_undone) {
+void Window::end_undone() {
   evict([&](std::size_t step, const config::Volume& volume) {
-    return is_undone(steps_[step].point, volume_id(volume.name));
+    return copy_.is_undone(steps_[step].point, volume_id(volume.name));
   });
   is_storing_ = false;  // What is under way is out of date.
   store_regained();

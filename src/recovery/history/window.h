@@ -46,6 +46,8 @@ class Window {
     std::function<const config::Shard&()> shard;
     std::function<bool(const proto::PastVolume&)> still_has;
     std::function<bool(const proto::PastVolume&)> has_changed_unseen;
+    // Whether a promotion has taken that volume, or else every volume, back past the point.
+    std::function<bool(const proto::Point&, std::optional<VolumeId>)> is_undone;
     std::string regained_path;
     std::uint64_t store_id = 0;
   };
@@ -57,8 +59,10 @@ class Window {
   // The copy gets no cut of an earlier epoch from now on.
   void enter_epoch(std::uint64_t epoch);
   std::vector<proto::Point> points() const;
-  const Step* find(const wire::CutName& cut) const;  // Or null.
-  proto::Point point_of(const Step& step) const;     // With what it has lost.
+  const std::deque<Step>& steps() const { return steps_; }
+  undo::PastVolumes volumes_left_of(const Step& step) const;  // That can go back to it.
+  const Step* find(const wire::CutName& cut) const;           // Or null.
+  proto::Point point_of(const Step& step) const;              // With what it has lost.
   std::uint64_t bytes() const;
   std::uint64_t bytes_of(VolumeId volume) const;  // Of content, from its oldest point on.
   // Why it has lost points that would still be inside the window. Empty if it has not.
@@ -81,18 +85,25 @@ class Window {
   // These two do nothing while it is pledged.
   void give_up(std::uint64_t bytes, const std::set<std::string>& spared, const std::string& reason);
   void give_up_database_of(VolumeId volume, const std::string& reason);
-  void end_those(undo::IsUndone is_undone);
-  void when_stored(Callback<> then);  // The list of regained points, as end_those() left it.
+  void end_undone();
+  void when_stored(Callback<> then);  // The list of regained points, as end_undone() left it.
 
   // --- Keeping level with the site's other copy. `theirs` is as that lists it.
   bool takes_points() const;
-  bool lacks(const proto::Point& theirs) const;  // And has not given it up.
+  bool lacks(const proto::Point& theirs) const;  // And it is neither due to end nor undone.
+  // The same for one that is later than all its own, which the applier may be about to make.
+  bool has_yet_to_pass(const proto::Point& theirs) const;
+  bool has_given_any_up() const { return given_up_until_.second != 0; }
+  bool is_stored() const;  // A start would find all that it has regained.
   // The next later point that has all these volumes. Or null.
   const Step* next_after(const proto::Point& theirs, const undo::PastVolumes& volumes) const;
   void regain(Step step);  // It takes over the durable hold.
+  // The same for a point that was mended. False if none has the `old` hold.
+  bool replace(const undo::Held& old, const undo::Held& mended);
 
  private:
   undo::Hold::Terms all_volumes() const;
+  bool has_ended(const proto::Point& theirs) const;
   void take_up(const RegainedPoint& regained);
   void insert(Step step);  // In place of any at its cut.
   void store_regained();

@@ -17,9 +17,26 @@ bool Window::takes_points() const {
   return settings_.window != 0ns && !pledged_until_ && env_.clock.steady() >= paused_until_;
 }
 
+// It keeps one point from before the window, so an older one would go as soon as it came.
+bool Window::has_ended(const proto::Point& theirs) const {
+  const auto order = undo::order_of(theirs);
+  return settings_.window == 0ns || order <= given_up_until_ || copy_.is_undone(theirs, {}) ||
+         (!steps_.empty() && order < order_of(steps_.front()) && is_past_window(0));
+}
+
+bool Window::has_yet_to_pass(const proto::Point& theirs) const {
+  return (steps_.empty() || order_of(steps_.back()) < undo::order_of(theirs)) && !has_ended(theirs);
+}
+
+bool Window::is_stored() const {
+  return std::ranges::all_of(steps_, [this](const Step& step) {
+    return !is_regained(step) || std::ranges::count(stored_, step.hold) > 0;
+  });
+}
+
 bool Window::lacks(const proto::Point& theirs) const {
   const auto order = undo::order_of(theirs);
-  if (order <= given_up_until_) return false;
+  if (has_ended(theirs)) return false;
   const auto own = std::ranges::lower_bound(steps_, order, {}, order_of);
   // The applier may be about to make it.
   if (own == steps_.end()) return theirs.epoch() < epoch_;
@@ -42,10 +59,27 @@ const Window::Step* Window::next_after(const proto::Point& theirs,
   return nullptr;
 }
 
+// It may have come from another copy meanwhile, or have ended.
 void Window::regain(Step step) {
+  const Step* own = find(step.point.cut());
+  if (has_ended(step.point) ||
+      (own != nullptr && own->hold->terms().volumes.size() >= step.hold->terms().volumes.size())) {
+    return log_.release(step.hold);
+  }
+  const bool is_partly_undone = std::ranges::any_of(
+      step.hold->terms().volumes, [&](VolumeId id) { return copy_.is_undone(step.point, id); });
   step.point.set_is_regained(true);
   insert(std::move(step));
+  is_partly_undone ? end_undone() : store_regained();
+}
+
+bool Window::replace(const undo::Held& old, const undo::Held& mended) {
+  const auto step = std::ranges::find(steps_, old, &Step::hold);
+  if (step == steps_.end()) return false;
+  step->point.set_is_regained(true);
+  log_.release(std::exchange(step->hold, mended));
   store_regained();
+  return true;
 }
 
 void Window::take_up(const RegainedPoint& regained) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "base/rules.h"
+#include "history/endings.h"
 #include "history/uncompared.h"
 #include "status/coverage.h"
 #include "status/site_status.h"
@@ -48,6 +49,17 @@ std::pair<std::int64_t, std::int64_t> times_that_name(
   const std::int64_t given_ms = time != nullptr ? *time / 1ms : point.unix_ms();
   return std::minmax(
       {point.unix_ms(), given_ms, next == listed.end() ? given_ms : next->unix_ms() - 1});
+}
+
+// Also on a copy that lacks the point, and so is not asked to keep it.
+Status check_no_lock_after(const history::proto::Point& point, const history::Answers& lists) {
+  for (const auto& answer : lists) {
+    if (!answer || !rule_holds("one-refusal-for-a-lock-is-final")) continue;
+    for (const auto& snapshot : answer->reply.state().snapshots()) {
+      TRY(history::check_spares_lock(point, snapshot));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -496,9 +508,17 @@ void SiteDrill::reserve(PointName at, bool is_pledge, Callback<Result<Reservatio
     }
     attempts_ = 0;
     held_in_step_.clear();
-    await_holders(is_pledge, [this, done = std::move(done)](const Status& kept) mutable {
+    auto on_kept = [this, done = std::move(done)](const Status& kept) mutable {
       kept ? done(reservation_) : done(std::unexpected(kept.error()));
-    });
+    };
+    history::proto::Request list;
+    list.set_lists_snapshots(true);
+    lines_.describe(
+        [this, is_pledge, on_kept = std::move(on_kept)](const history::Answers& lists) mutable {
+          const Status free = check_no_lock_after(reservation_.point, lists);
+          free ? await_holders(is_pledge, std::move(on_kept)) : on_kept(free);
+        },
+        list);
   });
 }
 
@@ -589,6 +609,10 @@ void SiteDrill::reserve_on(const history::Lines& lines, history::proto::Request 
   auto count = [=, this, done = std::move(done)](const history::Answers& answers) mutable {
     std::set<std::string> kept;
     for (std::size_t i = 0; i < lines.size(); ++i) {
+      if (!answers[i] && history::is_refusal_for_a_lock(answers[i].error()) &&
+          rule_holds("one-refusal-for-a-lock-is-final")) {
+        return done(std::unexpected(answers[i].error()));
+      }
       if (!answers[i]) continue;
       kept.insert(lines[i]->shard());
       const auto& lacking = answers[i]->reply.lacking();

@@ -20,8 +20,6 @@ class Span;
 using Spans = std::vector<std::shared_ptr<Span>>;  // Oldest first.
 
 using PastVolumes = google::protobuf::RepeatedPtrField<history::proto::PastVolume>;
-// Whether a promotion takes that volume back past that point.
-using IsUndone = absl::FunctionRef<bool(const history::proto::Point&, VolumeId)>;
 
 class Hold {
  public:
@@ -46,6 +44,10 @@ class Hold {
   // The first of those that have what was overwritten since. There is none until one is needed.
   std::uint64_t layer() const { return layer_; }
   bool has_begun() const { return layer_ != kNotBegun; }
+  // It is a point's or a snapshot's, and can be read.
+  bool keeps_content() const {
+    return terms_.kind != Kind::kView && !terms_.only_lists && has_begun();
+  }
   // Of a regained snapshot: what it shows in place of that moment's content. The last counts first.
   const Spans& overlays() const { return overlays_; }
   Status health() const { return has_ended_ ? std::unexpected(ended_because_) : Status{}; }

@@ -250,7 +250,9 @@ Status Recorder::save(store::Image& image, const backlog::ExtentSet& changed, ba
   TRY(save_some(image, *gaps, place));
   const bool syncs = is_marked_ == true && rule_holds("sync-history-before-applying");
   TRY(syncs ? layer_->sync() : layer_->write_out());
-  return span_->follow(*layer_);
+  TRY(span_->follow(*layer_));
+  if (!marks_.empty()) log_->suspect(std::exchange(marks_, {}));
+  return {};
 }
 
 Result<std::vector<Extent>> Recorder::find_unsaved(const backlog::ExtentSet& changed,
@@ -291,6 +293,7 @@ Status Recorder::save_some(store::Image& image, const std::vector<Extent>& gaps,
   bool has_enough = false;
   auto add = [&](const Extent& piece, ByteView data) -> Status {
     if (data.empty()) TRY(layer_->add(piece, {}));
+    if (store::find_mark(piece.volume, piece.offset, data)) marks_[layer_->number()].add(piece);
     for (std::uint64_t at = 0; at < data.size(); at += store::kBlockBytes) {
       const ByteView block = data.substr(at, store::kBlockBytes);
       TRY(layer_->add({piece.volume, piece.offset + at, block.size()}, block));

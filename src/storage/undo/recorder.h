@@ -62,6 +62,7 @@ class Recorder final : public store::EarlyObserver {
   std::optional<Layer> layer_;
   std::shared_ptr<Span> span_;  // Of that.
   SpanReader saved_;            // Some of the spans. Saving a range twice does no harm.
+  Suspects marks_;              // That it is saving, in place of bad blocks.
   std::uint64_t followed_version_ = 0;
   std::optional<std::tuple<Lsn, Lsn, Extent>> interrupted_;  // It tells those records from others.
   backlog::Place saved_until_;

@@ -9,6 +9,7 @@ namespace tidemark::undo {
 // worker does it show all of that.
 class Rewind {
  public:
+  // Without a hold, only read() and prefetch() may be called.
   Rewind(std::shared_ptr<UndoLog> log, Held hold) : log_(std::move(log)), hold_(std::move(hold)) {}
 
   // As SpanReader::cover(). Only read() can read those patches.

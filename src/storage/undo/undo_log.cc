@@ -141,6 +141,17 @@ void UndoLog::note_stored(std::vector<Held> holds) {
   stored_ = std::move(holds);
 }
 
+void UndoLog::suspect(Suspects suspects) {
+  const std::scoped_lock lock(mutex_);
+  for (auto& [file, extents] : suspects) suspects_[file].absorb(std::move(extents));
+  ++suspicions_;
+}
+
+Suspects UndoLog::take_suspects() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(suspects_, {});
+}
+
 history::proto::LayerHeader UndoLog::label_of(const Hold& hold) const {
   const std::scoped_lock lock(mutex_);
   return hold.label_.value_or(history::proto::LayerHeader{});

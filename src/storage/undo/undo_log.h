@@ -14,6 +14,9 @@ namespace tidemark::undo {
 // Makes `shares` right for the layers from that of `hold` on, if it is right for those before.
 void add_to_shares(Shares& shares, const Hold& hold, std::uint64_t layer);
 
+// Ranges of volumes whose saved content may be lost, by the number of the layer or overlay.
+using Suspects = std::map<std::uint64_t, backlog::ExtentSet>;
+
 class UndoLog {
  public:
   struct Contents {
@@ -62,6 +65,11 @@ class UndoLog {
   // A start would take up these snapshots again, whether or not they have been released since.
   void note_stored(std::vector<Held> holds);
 
+  // --- For the scrub. Suspect only what a reader would find by now.
+  void suspect(Suspects suspects);
+  std::uint64_t suspicions() const { return suspicions_; }  // Rises with each call of that.
+  Suspects take_suspects();
+
   // --- For the recorder
   history::proto::LayerHeader label_of(const Hold& hold) const;
   void append(std::shared_ptr<Span> span, const Held& beginning);  // That may be null.
@@ -81,6 +89,8 @@ class UndoLog {
   std::vector<std::shared_ptr<Hold>> holds_;
   std::optional<std::vector<Held>> stored_;  // Those with overlays.
   std::uint64_t next_layer_;
+  Suspects suspects_;
+  std::atomic<std::uint64_t> suspicions_ = 0;
   std::atomic<std::uint64_t> version_ = 1;
   std::atomic<std::uint64_t> last_release_ = 0;
 };

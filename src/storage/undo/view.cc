@@ -125,6 +125,11 @@ Result<Bytes> View::read(store::Image& image, const Extent& extent, store::OnBad
     if (!patch) {
       TRY(cut.read(image, part, slice, on_bad));
     } else if (const Status read = rewind_.read(*patch, slice); !read) {
+      if (patch->file == nullptr) {
+        Suspects block;
+        block[patch->layer].add({part.volume, part.offset - patch->skip, patch->piece_bytes});
+        log_->suspect(std::move(block));
+      }
       TRY(as_bad_block(read.error(), part, slice, on_bad));
     }
   }
