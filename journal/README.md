@@ -59,6 +59,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [What the serving loop hands to other threads](decisions/off-the-loop.md)
 - [Telling an old source disk from a current one](decisions/old-disks.md)
 - [One flush for each sync](decisions/one-flush.md)
+- [One rule for giving up a copy's past](decisions/one-rule-for-the-past.md)
 - [One unpacking, sync and ack for each cut](decisions/one-sync-a-cut.md)
 - [Writing volumes back at a steady pace](decisions/paced-writeback.md)
 - [Pacing: a busy link, a short queue, the oldest cycle first](decisions/pacing.md)
@@ -242,6 +243,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The lag was too small after freezes that no reading spanned (U7)](bugs/freezes-that-went-unseen.md)
 - [A leader that had been frozen handed a shard over on a broken seal](bugs/frozen-leader-hands-over.md)
 - [An owner that was frozen with its clocks answered stale reads](bugs/frozen-owner-answers-stale-reads.md)
+- [N275 and N149: beside clients, a full disk ended snapshots, and a locked one first](bugs/full-disk-ends-a-snapshot-beside-clients.md)
 - [N149: a full disk ended named snapshots](bugs/full-disk-ends-a-snapshot.md)
 - [On a full disk, a source copied its journal into memory (N49)](bugs/full-disk-puts-the-journal-in-memory.md)
 - [A mirror with a full disk still counted (N55)](bugs/full-mirror-blocks-the-handover.md)
@@ -353,8 +355,10 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N152: a mark seemed to cost a copy its good block](bugs/mark-over-an-unapplied-block.md)
 - [Stalls and hangs whose cases no longer show them](bugs/mended-by-the-redesign.md)
 - [S29: a host that had lost its peers could put the whole image over 30 s behind](bugs/missed-patient-cut-is-not-retried.md)
+- [A move waited for good for points that its joiner had given up](bugs/move-awaits-points-that-are-due.md)
 - [A `move` beside a `reload` left a database down (N125)](bugs/move-beside-a-reload.md)
 - [A `move` changed what a volume read](bugs/move-changes-a-volume-that-parted.md)
+- [N271: a move deleted the only good copy of a snapshot's block](bugs/move-deletes-the-only-good-block.md)
 - [A move from a stopped node leaves its engine running (N89)](bugs/move-from-a-stopped-node.md)
 - [N146: moving both standby copies in turn ended the history, unsaid](bugs/moving-copies-ends-the-history.md)
 - [A link that drops large packets passes for a backlog now and then](bugs/mtu-black-hole-passes-for-a-backlog.md)
@@ -389,6 +393,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A spanning database could not go home](bugs/no-way-home.md)
 - [O7: a forgotten handover set answered writes aside](bugs/o07-forgotten-handover.md)
 - [A backup of the old source was carried back over later writes](bugs/old-backup-is-carried-back.md)
+- [N272: a returned copy was deleted with the only points, and its snapshots stayed hidden](bugs/old-copy-has-the-only-past.md)
 - [An old export name opened on other data](bugs/old-export-names-open-on-other-data.md)
 - [A refused start on an old data folder zeroed an adopted volume](bugs/old-folder-zeroes-adopted-volume.md)
 - [A replaced host shrank a volume of the standby's image](bugs/old-host-shrinks-the-image.md)
@@ -411,6 +416,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [K54: a host 30 ms from its leader was part of no patient cut](bugs/patience-ends-early.md)
 - [A point passed for whole though it lacked a removed volume, and three like leads (N63)](bugs/point-lacks-a-removed-volume.md)
 - [PostgreSQL was damaged when its log's host lost power (N60)](bugs/postgresql-replays-from-its-cache.md)
+- [N273: `promote --at` ended a locked snapshot, or left no site serving](bugs/promote-at-ends-a-lock.md)
 - [`promote` of a deposed site that had not heard exited 0, and called the real source fenced](bugs/promote-of-an-unheard-old-source.md)
 - [`promote` did not name a database that was still withheld](bugs/promote-omits-still-withheld.md)
 - [`promote` gave a shard to the standby copy whose volume device hung](bugs/promote-picks-hung-volumes.md)
@@ -657,6 +663,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N182: a node's wait for another clock was counted as lag](bugs/wait-for-a-clock-counted-as-lag.md)
 - [Writes wait though part of the site runs (K36, K37)](bugs/waits-that-the-site-cannot-end.md)
 - [`status --watch` judged the other site by a look one interval old](bugs/watch-looks-too-early.md)
+- [N277 and U13: deleted snapshots and discarded points came back](bugs/what-has-ended-returns-with-a-copy.md)
 - [Three places where a version of a block was dropped (K28)](bugs/what-marks-and-comparisons-dropped.md)
 - [`promote --image whole` left a database at two moments](bugs/whole-image-parts-a-database.md)
 - [N175: a host that woke from a freeze said that it served](bugs/woken-host-says-it-serves.md)

@@ -30,11 +30,10 @@ The test now adds that amount if, and only if, a backlog was folded.
 
 Not folding while the standby says that it is full was not built. It says so whenever its journal is full, so a merely slow standby would lose the gain of folding.
 
-## Where both cannot hold
+## Beside clients
 
-At a source, a write must either save what it replaces or end the snapshot. There is no replication to wait in its place, so the write wins.
-The oldest snapshot ends once a shard that serves has wanted space for a second, with its journal half full. All points and expendable snapshots go before it.
-The same holds for an heir, and for a promotion that goes back. A large trim or a staged backlog can make a promotion need more than the floor.
+At a source, a write must either save what it replaces or end the snapshot. Up to release 0.3.0 the write won, and [even a locked snapshot ended](../bugs/full-disk-ends-a-snapshot-beside-clients.md).
+Now the floor holds there too, and writes wait. An heir and a promotion may spend the floor. If a large trim or a staged backlog needs more, they wait as well, for space or a deletion.
 
 ## Who may give way
 

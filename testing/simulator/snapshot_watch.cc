@@ -46,12 +46,7 @@ bool SnapshotWatch::may_have_ended(const Owed& owed) const {
       hosts.disk_failed_at(owed.node) >= owed.since || was_undone(owed)) {
     return true;
   }
-  const bool has_had_clients = cluster_.oracle().epoch().number() != owed.about.point().epoch() ||
-                               cluster_.machine(owed.node).site() == cluster_.source();
-  if (hosts.disk_filled_at(owed.node) >= owed.since &&
-      (owed.about.is_expendable() || has_had_clients)) {
-    return true;
-  }
+  if (hosts.disk_filled_at(owed.node) >= owed.since && owed.about.is_expendable()) return true;
   const Nanos keep = owed.about.keep_ms() * 1ms;
   if (keep != 0ns && cluster_.world().now() - owed.since >= keep - kClockError) return true;
   for (const Part& part : std::views::values(*owed.parts)) {

@@ -2,6 +2,7 @@
 
 import json
 import os
+from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
@@ -79,7 +80,15 @@ def test_replication_waits_for_a_snapshot_on_a_full_disk_and_a_promotion_does_no
     # A copy cuts its readers off as it takes its new role, and `promote` awaits only the owner.
     is_kept = wait_until(lambda: copy_of(lab, "kept"), "the snapshot to be read") == mail
     assert is_kept  # pytest would take minutes to show where they differ.
-    later = overwrite("west")
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(overwrite, "west")
+        wait_until(lambda: "writes wait for disk space, as snapshots do not give way: add space, "
+                   "or delete snapshot kept" in str(lab.status("west")["problems"]),
+                   "writes to wait")
+        is_kept = copy_of(lab, "kept") == mail
+        lab.tidemark("snapshot", "delete", "kept", site="west")
+        later = writing.result()
+    assert is_kept
     assert lab.connect("west", "db000.data").pread(SIZE, 15 * SIZE) == later[:SIZE]
 
 

@@ -274,6 +274,7 @@ void HistoryService::begin_serving() {
   epoch_ = 0;
   window_->enter_epoch(UINT64_MAX);
   window_->end_pledge();
+  limit_old_content();
   kept_.follow({});
 }
 

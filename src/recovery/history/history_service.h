@@ -3,7 +3,7 @@
 //
 // When the applier cannot keep up, views end, and replication waits for the rest. When the disk is
 // short, views end first, then points, then expendable snapshots, unless they have been pledged.
-// For any other snapshot replication waits. That ends only if clients would have to wait instead.
+// For any other snapshot the applier waits, and with it replication or clients' writes.
 // Kept cuts are never given up. Loop thread only.
 #pragma once
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "base/rules.h"
+#include "env/faults.h"
 #include "history/history_service.h"
 #include "history/shelf_leveller.h"
 #include "history/uncompared.h"
@@ -25,8 +26,23 @@ proto::Undone undone_after(std::uint64_t epoch, const wire::CutName& cut, std::u
   return undone;
 }
 
+// Saves what a promotion overwrites. If that fails, the past ends, unless it is pledged or only
+// space is lacking for a snapshot that is not expendable.
+struct Saver {
+  std::shared_ptr<undo::Recorder> recorder;
+  std::vector<undo::Held> lasting;
+
+  Status save(store::Image& image, std::span<const Extent> extents = {}) const {
+    if (!lasting.empty()) {
+      Status saved = recorder->before_repair({}, image, extents);
+      if (saved || env::is_shortage(saved.error())) return saved;
+    }
+    return recorder->before_mend({}, image, extents);
+  }
+};
+
 Status save_what_is_undone(const std::shared_ptr<undo::UndoLog>& log, const undo::Held& point,
-                           undo::Recorder& recorder, store::Image& image,
+                           const Saver& saver, store::Image& image,
                            const ship::VolumeSizes& sizes) {
   undo::Rewind rewind(log, point);
   for (const auto& [volume, size] : sizes) {
@@ -37,7 +53,7 @@ Status save_what_is_undone(const std::shared_ptr<undo::UndoLog>& log, const undo
       for (const auto& [extent, patch] : *parts) {
         if (patch) extents.push_back(store::whole_blocks(extent, size));
       }
-      TRY(recorder.before_mend({}, image, extents));
+      TRY(saver.save(image, extents));
       at = parts->back().extent.end();
     }
   }
@@ -45,16 +61,21 @@ Status save_what_is_undone(const std::shared_ptr<undo::UndoLog>& log, const undo
 }
 
 // A regained snapshot or point of an earlier cut may rest on a moment after `point`. If what that
-// needs cannot be saved, as on a full disk, it ends: the promotion comes first.
-void spare_the_regained(const std::shared_ptr<undo::UndoLog>& log, const undo::Held& point,
-                        undo::Recorder& recorder, store::Image& image,
-                        const ship::VolumeSizes& sizes) {
+// needs cannot be saved, it ends. But a full disk ends no lasting snapshot: the promotion waits.
+Status spare_the_regained(const std::shared_ptr<undo::UndoLog>& log, const undo::Held& point,
+                          const Saver& saver, store::Image& image, const ship::VolumeSizes& sizes) {
   std::vector<undo::Held> later = log->contents().holds;
   std::erase_if(later, [&](const undo::Held& hold) {
     return hold->overlays().empty() || hold->layer() <= point->layer();
   });
-  if (later.empty() || save_what_is_undone(log, point, recorder, image, sizes)) return;
+  if (later.empty()) return {};
+  Status saved = save_what_is_undone(log, point, saver, image, sizes);
+  if (saved || (env::is_shortage(saved.error()) &&
+                std::ranges::find_first_of(later, saver.lasting) != later.end())) {
+    return saved;
+  }
   for (const undo::Held& hold : later) log->release(hold);
+  return {};
 }
 
 }  // namespace
@@ -111,14 +132,14 @@ void HistoryService::roll_back(std::uint64_t epoch, const wire::CutName& cut,
     }
     rewrite(
         [present, log = past_->log(), hold = step.hold,
-         recorder = past_->recorder()](store::Image& image) -> Status {
+         saver = Saver{past_->recorder(), shelf_->lasting()}](store::Image& image) -> Status {
           if (hold->overlays().empty()) {
-            spare_the_regained(log, hold, *recorder, image, present);
+            TRY(spare_the_regained(log, hold, saver, image, present));
           } else {
             // A regained point also has blocks that never changed in this copy.
-            TRY(save_what_is_undone(log, hold, *recorder, image, present));
+            TRY(save_what_is_undone(log, hold, saver, image, present));
           }
-          TRY(recorder->before_mend({}, image, {}));
+          TRY(saver.save(image));
           return undo::Rewind(log, hold).replay([&](const Extent& extent, ByteView data) {
             const auto size = present.find(extent.volume);
             const bool counts = size != present.end() && extent.offset < size->second;
@@ -135,9 +156,10 @@ void HistoryService::return_to_kept(std::uint64_t epoch, const std::vector<WayBa
                                     undo::SetAside set_aside, Callback<Status> done) {
   if (cuts.empty()) return done({});
   // A borrowed layer may have a block that never changed in this copy.
-  auto keep = [set_aside = std::move(set_aside), recorder = past_->recorder()](
+  auto keep = [set_aside = std::move(set_aside),
+               saver = Saver{past_->recorder(), shelf_->lasting()}](
                   store::Image& image, std::span<const Extent> extents) -> Status {
-    TRY(recorder->before_mend({}, image, extents));
+    TRY(saver.save(image, extents));
     return set_aside(image, extents);
   };
   when_at_rest([this, epoch, cuts, rollback = kept_.rollback(cuts, std::move(keep)),
@@ -176,8 +198,9 @@ void HistoryService::rewrite(std::function<Status(store::Image&)> work, Callback
   auto outcome = std::make_shared<Status>();
   store_.run_at(
       store_.head(),
-      [outcome, recorder = past_->recorder(), work = std::move(work)](store::Image& image) {
-        *outcome = recorder->before_mend({}, image, {});
+      [outcome, saver = Saver{past_->recorder(), shelf_->lasting()},
+       work = std::move(work)](store::Image& image) {
+        *outcome = saver.save(image);
         if (*outcome) *outcome = work(image);
         // Also after a failure: an operator may take the volumes as they are.
         if (Status synced = image.sync(); !synced) *outcome = std::move(synced);

@@ -43,7 +43,7 @@ std::uint64_t HistoryService::room_for_snapshots() const {
 }
 
 void HistoryService::limit_old_content() {
-  const bool may_wait = inbox_ != nullptr && shelf_->outranks_replication();
+  const bool may_wait = (inbox_ != nullptr || is_serving_) && shelf_->outranks_replication();
   past_->recorder()->leave_free(may_wait ? bytes_free_of_snapshots() : 0);
 }
 
@@ -157,7 +157,7 @@ bool HistoryService::stops_clients() const {
 }
 
 bool HistoryService::waits_for_snapshots() const {
-  return inbox_ != nullptr && store_.space_wanted() != 0 && shelf_->outranks_replication();
+  return store_.space_wanted() != 0 && shelf_->outranks_replication();
 }
 
 Shortage::Disk HistoryService::disk_at_last_check() const {
@@ -220,7 +220,7 @@ void HistoryService::yield_the_past(std::uint64_t lacking, const std::string& re
   }
   std::set<std::string> spared = not_worth_evicting(all.in_points, all.in_snapshots);
   auto has_expendable = [](const HistoryService* one) {
-    return !one->shelf_->oldest(Shelf::Among::kExpendable).empty();
+    return !one->shelf_->first_expendable().empty();
   };
   if (clients_stopped_at_ && std::ranges::none_of(neighbours_, has_expendable)) spared.clear();
   auto spare_bytes = [&](const HistoryService* one) -> std::uint64_t {
@@ -240,9 +240,8 @@ void HistoryService::yield_the_past(std::uint64_t lacking, const std::string& re
 // Another program may have filled the disk for a moment. So a snapshot ends only if old content is
 // taking the last of the space, or a shard is about to stop, and then not at once.
 void HistoryService::yield_expendable(const std::string& reason) {
-  constexpr auto kAmong = Shelf::Among::kExpendable;
   auto spare_bytes = [](const HistoryService* one) {
-    return one->shelf_->oldest(kAmong).empty() ? 0 : one->shelf_->bytes();
+    return one->shelf_->first_expendable().empty() ? 0 : one->shelf_->bytes();
   };
   const HistoryService* largest = std::ranges::max(neighbours_, {}, spare_bytes);
   const bool is_needed = std::ranges::any_of(neighbours_, &HistoryService::stops_for_space) ||
@@ -255,25 +254,20 @@ void HistoryService::yield_expendable(const std::string& reason) {
   if (!is_needed) return;
   // A copy that waits falls out of step, so it does not wait for what it can regain.
   if (!shortage_.note_pressing(env_.clock.steady(), disk) &&
-      !leveller_->is_safe_on_partner(shelf_->oldest(kAmong), shortage_.pressing_since())) {
+      !leveller_->is_safe_on_partner(shelf_->first_expendable(), shortage_.pressing_since())) {
     return;
   }
-  if (frees_some ? largest == this : stops_for_space()) shelf_->give_up_oldest(kAmong, reason);
+  if (frees_some ? largest == this : stops_for_space()) shelf_->give_up_expendable(reason);
 }
 
-// Where clients write, there is no replication that could wait in their place.
+// Clients wait only briefly for what may be given up.
 void HistoryService::yield_to_clients() {
   if (env_.clock.steady() - *clients_stopped_at_ < kPatienceOfClients) return;
   auto rank = [](const HistoryService* one) {
-    const Shelf& shelf = *one->shelf_;
-    const bool helps =
-        shelf.bytes() >= one->store_.capacity() / kLeastWorthASnapshot || one->stops_clients();
-    return std::tuple(!shelf.oldest(Shelf::Among::kExpendable).empty(),
-                      helps && !shelf.oldest(Shelf::Among::kAll).empty(), shelf.bytes());
+    return std::pair(!one->shelf_->first_expendable().empty(), one->shelf_->bytes());
   };
-  const auto [has_expendable, helps, bytes] = rank(this);
-  if (std::ranges::max(neighbours_, {}, rank) != this || !(has_expendable || helps)) return;
-  shelf_->give_up_oldest(Shelf::Among::kAll, "the disk is full, and clients' writes come first");
+  if (std::ranges::max(neighbours_, {}, rank) != this) return;
+  shelf_->give_up_expendable("the disk is full, and clients' writes come first");
 }
 
 // An applier also stands still while it saves what a large trim replaces.
@@ -326,19 +320,25 @@ std::string HistoryService::history_problem() const {
 // It warns once the snapshots take as much as is left for them.
 std::string HistoryService::space_problem() const {
   const std::uint64_t margin = std::max(shelf_->bytes(), kJournalsOfWarning * store_.capacity());
-  const std::string first = shelf_->oldest(Shelf::Among::kAll);
-  if (first.empty() || (room_for_snapshots() >= margin && !waits_for_snapshots())) return "";
-  if (inbox_ == nullptr || !shelf_->oldest(Shelf::Among::kExpendable).empty()) {
+  if (room_for_snapshots() >= margin && !waits_for_snapshots()) return "";
+  if (const std::string first = shelf_->first_expendable(); !first.empty()) {
     return fmt::format(
         "the disk is filling, and snapshot {} will end first: free space, or delete snapshots",
         first);
   }
+  if (!shelf_->outranks_replication()) return "";
+  const bool has_clients = inbox_ == nullptr;
+  const std::string what =
+      waits_for_snapshots() ? fmt::format("{} for disk space, as snapshots do not give way",
+                                          has_clients ? "writes wait" : "replication waits")
+                            : fmt::format("the disk is filling, and {} will wait once it is full",
+                                          has_clients ? "writes" : "replication");
   const std::uint64_t lacking = kept_free_bytes() - std::min(kept_free_bytes(), free_bytes_);
-  return fmt::format("{}: add space, or delete snapshot {}",
-                     waits_for_snapshots()
-                         ? "replication waits for disk space, as snapshots do not give way"
-                         : "the disk is filling, and replication will wait once it is full",
-                     status::name_a_few(shelf_->to_delete_for(lacking)));
+  const std::string deletable = status::name_a_few(shelf_->to_delete_for(lacking));
+  const std::string staying = shelf_->first_to_stay();
+  if (staying.empty()) return fmt::format("{}: add space, or delete snapshot {}", what, deletable);
+  return fmt::format("{}: add space, since snapshot {} is locked or in use{}", what, staying,
+                     deletable.empty() ? "" : ". It may be enough to delete snapshot " + deletable);
 }
 
 std::string HistoryService::snapshot_problem() const {
@@ -357,6 +357,11 @@ void HistoryService::describe_problems(admin::proto::ShardStatus& status) const 
   }
   // At a source, a second copy that is not fed reports nothing, and has no store once it is wiped.
   if (is_serving_) leveller_->mark_unshared(status);
+  if (is_serving_ && waits_for_snapshots()) {
+    const std::uint64_t floor = bytes_free_of_snapshots();
+    status.set_space_wanted_bytes(floor - std::min(floor, free_bytes_) + store_.space_wanted() +
+                                  (store_.head() - store_.applied()));
+  }
   if (const std::string problem = history_problem(); !problem.empty()) {
     status.mutable_history()->set_problem(problem);
   }

@@ -359,35 +359,43 @@ void Shelf::expire() {
   if (is_unstored_) store();
 }
 
-void Shelf::give_up_oldest(Among among, const std::string& reason) {
-  const Entry* oldest = find_oldest(among);
+void Shelf::give_up_expendable(const std::string& reason) {
+  const Entry* first = find_expendable();
   for (Entry& entry : entries_) {
-    if (&entry == oldest) end(entry, reason);
+    if (&entry == first) end(entry, reason);
   }
 }
 
-// One that keeps only a list frees little, so it is the last of the expendable ones.
-const Shelf::Entry* Shelf::find_oldest(Among among) const {
-  const Entry* oldest = nullptr;
-  auto rank = [this](const Entry& one) {
-    return std::tuple(is_locked(one), !is_expendable(one.about), one.about.keeps_only_changes(),
-                      undo::order_of(one.about.point()));
+// One that keeps only a list frees little, so it is the last. None of these takes a lock.
+const Shelf::Entry* Shelf::find_expendable() const {
+  const Entry* first = nullptr;
+  auto rank = [](const Entry& one) {
+    return std::pair(one.about.keeps_only_changes(), undo::order_of(one.about.point()));
   };
   for (const Entry& entry : entries_) {
-    if (!entry.hold || (among == Among::kExpendable && !is_expendable(entry.about))) continue;
-    if ((oldest == nullptr || rank(entry) < rank(*oldest)) && !is_pledged(entry)) oldest = &entry;
+    if (!entry.hold || !is_expendable(entry.about) || is_pledged(entry)) continue;
+    if (first == nullptr || rank(entry) < rank(*first)) first = &entry;
   }
-  return oldest;
+  return first;
 }
 
-std::string Shelf::oldest(Among among) const {
-  const Entry* oldest = find_oldest(among);
-  return oldest != nullptr ? oldest->about.name() : "";
+std::string Shelf::first_expendable() const {
+  const Entry* first = find_expendable();
+  return first != nullptr ? first->about.name() : "";
 }
 
-bool Shelf::outranks_replication() const {
-  return std::ranges::any_of(
-      entries_, [](const Entry& entry) { return entry.hold && !is_expendable(entry.about); });
+std::string Shelf::first_to_stay() const {
+  const auto first = std::ranges::find_if(
+      entries_, [this](const Entry& entry) { return is_locked(entry) || is_pledged(entry); });
+  return first != entries_.end() ? first->about.name() : "";
+}
+
+std::vector<undo::Held> Shelf::lasting() const {
+  std::vector<undo::Held> holds;
+  for (const Entry& entry : entries_) {
+    if (entry.hold && !is_expendable(entry.about)) holds.push_back(entry.hold);
+  }
+  return holds;
 }
 
 std::vector<std::string> Shelf::to_delete_for(std::uint64_t bytes) const {

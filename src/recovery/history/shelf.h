@@ -33,9 +33,6 @@ class Shelf {
     std::function<void()> on_undone;  // It has heard of a promotion that went back.
   };
 
-  // Those that end rather than let replication wait for disk space, or all that no rollback needs.
-  enum class Among { kExpendable, kAll };
-
   struct Found {
     Result<proto::NamedSnapshots> stored;
     std::map<std::uint64_t, undo::Spans>
@@ -58,8 +55,10 @@ class Shelf {
   void describe(admin::proto::ShardStatus& status) const;
   std::uint64_t bytes() const;  // Of the undo log from the oldest on, and of overlays.
   std::uint64_t bytes_of(VolumeId volume) const;  // Of content, for those that are not pledged.
-  std::string oldest(Among among) const;          // The name of the first to be given up. Or empty.
-  bool outranks_replication() const;              // It keeps one that is not expendable.
+  std::string first_expendable() const;           // The name of the next to be given up. Or empty.
+  std::string first_to_stay() const;              // Of one that is locked, or that a rollback uses.
+  std::vector<undo::Held> lasting() const;        // Of those that are not expendable.
+  bool outranks_replication() const { return !lasting().empty(); }
   // The names of the oldest ones, as many as it takes to free `bytes`, or all that can be deleted.
   std::vector<std::string> to_delete_for(std::uint64_t bytes) const;
   std::string loss() const;  // Of one that should still be there. Empty if there is none.
@@ -78,7 +77,7 @@ class Shelf {
   Status check_no_lock_after(const proto::Point& point) const;
   void remove(const proto::DeleteSnapshots& order, Callback<Status> done);
   void expire();  // Call it often.
-  void give_up_oldest(Among among, const std::string& reason);
+  void give_up_expendable(const std::string& reason);
 
   // It ends with the snapshot. With `is_pledge`, the snapshot lasts for as long as it does.
   Result<std::shared_ptr<Snapshot>> view_of(std::uint64_t id, bool is_pledge,
@@ -133,7 +132,7 @@ class Shelf {
   void take_up(const proto::NamedSnapshot& about, const Found& found);
   void note_place(Entry& entry) const;  // Of its hold, for the file.
   void delete_entry(Entry& entry, bool keeps_changes, const std::string& reason);
-  const Entry* find_oldest(Among among) const;  // Or null.
+  const Entry* find_expendable() const;  // Or null.
   Nanos age_of(const Entry& entry) const { return env_.clock.boot() - entry.born_at; }
   Nanos birth_of(const proto::NamedSnapshot& about) const {
     return env_.clock.boot() - about.age_ms() * 1ms;

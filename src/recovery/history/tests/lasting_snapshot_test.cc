@@ -225,16 +225,41 @@ TEST_P(SnapshotOnAFullDisk, ASwitchoverWaitsBeforeItStopsAnyWrite) {
   expect_kept();
 }
 
-TEST_P(SnapshotOnAFullDisk, APromotionKeepsItAndOnlyClientsWritesEndIt) {
-  rig.traffic().stop();
-  ASSERT_OK(rig.promote("west"));
-  rig.run_for(5s);
-  expect_kept();
-  rig.traffic().start();
-  flood(60, "west");
-  rig.run_for(5s);
-  EXPECT_THAT(problems(), Contains(HasSubstr("clients' writes come first")));
+// The same disks, once their site has been promoted and its clients have flooded them.
+class SnapshotBesideClients : public SnapshotOnAFullDisk {
+ protected:
+  void promote_and_flood() {
+    rig.traffic().stop();
+    ASSERT_OK(rig.promote("west"));
+    rig.run_for(5s);
+    expect_kept();
+    flood(60, "west");
+    rig.run_for(5s);
+    expect_kept();
+    ASSERT_FALSE(rig.traffic().is_idle());
+    EXPECT_THAT(problems(), Contains(HasSubstr("writes wait for disk space, as snapshots do not "
+                                               "give way: add space, or delete snapshot kept")));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeded, SnapshotBesideClients, testing::Range<std::uint64_t>(1, 3));
+
+TEST_P(SnapshotBesideClients, WritesWaitUntilItIsDeleted) {
+  ASSERT_NO_FATAL_FAILURE(promote_and_flood());
+  ASSERT_OK(rig.remove("kept"));
+  EXPECT_OK(rig.await("the writes", [this] { return rig.traffic().is_idle(); }));
   EXPECT_OK(rig.read_back("west"));
+}
+
+TEST_P(SnapshotBesideClients, WritesGoOnWithTheSpaceThatTheStatusAsksFor) {
+  ASSERT_NO_FATAL_FAILURE(promote_and_flood());
+  const std::uint64_t answers = rig.traffic().answers();
+  add_the_space_that_is_wanted();
+  rig.run_for(5s);
+  EXPECT_GT(rig.traffic().answers(), answers);
+  for (const char* node : kStandby) rig.machine(node).disk().faults() = {};
+  EXPECT_OK(rig.await("the writes", [this] { return rig.traffic().is_idle(); }));
+  EXPECT_OK(rig.read_back("west"));
+  expect_kept();
 }
 
 }  // namespace

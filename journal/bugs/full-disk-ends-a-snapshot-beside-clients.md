@@ -1,0 +1,18 @@
+# N275 and N149: beside clients, a full disk ended snapshots, and a locked one first
+
+**Found by** the tester of backups, on real processes. That any ended was by design.
+
+**How it showed.** At a promoted site, a snapshot that was locked for 30 days ended on both copies, while an older, unlocked one stayed.
+
+**Cause.** The node chose the shard with the most old content, and only then looked at locks.
+
+**Fix.** The choice is gone. In [both roles](../decisions/snapshots-on-a-full-disk.md), only points and expendable snapshots give way. Otherwise writes wait, and `status` says how much space to add or which snapshot to delete.
+With a locked one, it no longer offers a deletion that may not be enough as a sure remedy.
+
+**A second route.** A promotion that went back, and had no room to save what it replaced, ended every snapshot or the regained ones. It now waits for the room. This has no test.
+
+**Cost.** Writes wait once less than two journals are free, and one more for each further shard with such a snapshot. If it is locked, only space helps.
+
+**What remains (U2).** If the source has folded its backlog during the wait, a deletion may free less than the standby needs to stage that. `status` then says how much to add.
+
+**Tests.** `SnapshotBesideClients.*` replaces the test that demanded the old rule. In random runs a full disk no longer excuses a source.
