@@ -23,6 +23,12 @@ constexpr std::uint64_t kJournalsFreeOfPoints = 2;  // Beyond what is free of sn
 constexpr std::uint64_t kJournalsOfWarning = 8;
 constexpr std::uint64_t kLeastWorthASnapshot = 16;  // It frees at least this part of a journal.
 
+// Of the journal, after `lsn`. Tiny records count for more than their bytes.
+bool holds_over(const store::Store& store, Lsn lsn, std::uint64_t bytes) {
+  const Lsn head = store.head();
+  return store.boundary_within(std::clamp(lsn, store.tail(), head), head, bytes) < head;
+}
+
 }  // namespace
 
 // Staging stops with less than one journal free, and freeing part of a layer takes some room. A
@@ -148,7 +154,7 @@ bool HistoryService::is_of_a_command(const Snapshot& view) const {
 bool HistoryService::stops_for_space() const {
   const bool is_going_back = rest_timer_ && rest_timer_->is_set();
   return store_.space_wanted() != 0 && (is_going_back || long_write_waits_ ||
-                                        store_.head() - store_.tail() > store_.capacity() / 2);
+                                        holds_over(store_, store_.tail(), store_.capacity() / 2));
 }
 
 bool HistoryService::stops_clients() const {
@@ -281,7 +287,7 @@ void HistoryService::yield_time() {
   // A source may apply whatever is durable; a standby, what is committed.
   const Lsn limit = image_ ? Lsn{image_->lsn()} : store_.durable();
   const bool is_behind =
-      store_.applied() < limit && store_.head() - store_.applied() > store_.capacity() / 4 * 3;
+      store_.applied() < limit && holds_over(store_, store_.applied(), store_.capacity() / 4 * 3);
   if (!is_behind || store_.space_wanted() != 0) {
     checks_behind_ = checks_saving_ = checks_with_views_ = 0;
     return;
