@@ -65,10 +65,15 @@ std::shared_ptr<Link> Neighbours::link_to(const std::string& node) const {
 std::vector<std::string> Neighbours::wanted_nodes(Lsn begin, bool is_alone) const {
   std::vector<std::string> nodes;
   bool has_any_failed = false;
+  std::size_t trusted = 0;
   for (const std::string& node : other_nodes(options_)) {
     has_any_failed |= is_shunned(node);
-    if (!is_shunned(node)) nodes.push_back(node);
-    if (nodes.size() == kNeighbours) break;
+    if (is_shunned(node)) continue;
+    nodes.push_back(node);
+    // A node that has failed is tried beside its substitute, which may need longer than a shunning.
+    const auto link = link_to(node);
+    trusted += !shunned_until_.contains(node) || (link && link->is_live()) ? 1 : 0;
+    if (trusted == kNeighbours) break;
   }
   const std::string& own = own_node(options_);
   auto others = to_others(links_, options_);

@@ -177,6 +177,18 @@ TEST(Mirrors, StayOnASlowNetwork) {
   }
 }
 
+TEST(Mirrors, ASubstituteThatIsSlowToBeginReplacesADeadNeighbour) {
+  Site site(9);
+  ASSERT_OK(site.start_mirrored());
+  site.network().partition("east", "west");
+  site.measure(1);
+  site.run_for(4s);
+  site.machine(host(3)).timing().network = 400ms;
+  site.machine(host(1)).kill();
+  site.run_for(15s);
+  EXPECT_EQ(site.exposure(0), "");
+}
+
 TEST(Mirrors, NoWriteWaitsForEtcdWhileOneNeighbourIsLeft) {
   Site site(9);
   ASSERT_OK(site.start_mirrored());
