@@ -1,6 +1,6 @@
 cmake_minimum_required(VERSION 3.25)
-project(tidemark VERSION 0.3.0 LANGUAGES CXX)
-set(TIDEMARK_VERSION ${PROJECT_VERSION})  # Between releases, add "-dev".
+project(tidemark VERSION 0.3.1 LANGUAGES CXX)
+set(TIDEMARK_VERSION ${PROJECT_VERSION}-dev)  # Between releases, add "-dev".
 
 option(TIDEMARK_TESTS "Build the tests and the simulator" ON)
 # Shows that some test notices when each safety rule is removed. Off, since such a build can drop a
