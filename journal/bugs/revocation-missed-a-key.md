@@ -9,6 +9,9 @@
 | A revoked node that the command could not reach might never hear of it, if it had no peer. | Only its peers wrote the notice to etcd. | The command writes it too, and exits with 1 unless the node or etcd has it. |
 | A key wrote 70 s after its end. | Only the handshake checked the date. | Each node ends the connections of expired keys once a second. Nodes' own are spared, or a missed renewal would stop mail. |
 
+The tester of the fixes found the other side of that: a key that the slow machine issued next was born before the date, and both commands exited with 0. The command now waits until its own clock has passed the date.
+If that is over 10 s away, it revokes, says to set the clock, and exits with 1. No test of the project's shows this.
+
 Refusing to revoke beside a wrong clock was not chosen: a key is revoked in a hurry, and most of that can be done all the same.
 
 **What remains.** A key whose issuer's clock is ahead of every other, and that no running node has seen, is missed if it is revoked within that lead. Only the issuer's folder knows of it.

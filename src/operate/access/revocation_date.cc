@@ -3,11 +3,6 @@
 #include <algorithm>
 
 namespace tidemark::access {
-namespace {
-
-constexpr Nanos kMostAhead = 10s;
-
-}  // namespace
 
 RevocationDate date_revocation(Nanos wall, const Canvass::Answers& answers) {
   std::int64_t latest_birth = 0;
@@ -19,7 +14,7 @@ RevocationDate date_revocation(Nanos wall, const Canvass::Answers& answers) {
   std::ranges::sort(clocks);
   const Nanos theirs = clocks.empty() ? wall : clocks[clocks.size() / 2] * 1ms;
   RevocationDate date{.ahead = std::max(wall - theirs, 0ns)};
-  date.is_too_far_ahead = date.ahead > kMostAhead;
+  date.is_too_far_ahead = date.ahead > kMostSkew;
   date.unix_ms =
       std::max(latest_birth, (date.is_too_far_ahead ? theirs : theirs + date.ahead) / 1ms);
   return date;

@@ -8,6 +8,8 @@
 
 namespace tidemark::access {
 
+inline constexpr Nanos kMostSkew = 10s;  // So much is waited out.
+
 struct RevocationDate {
   std::int64_t unix_ms = 0;
   // How far the command's clock is ahead of most nodes', or zero. Until that has passed, a key that

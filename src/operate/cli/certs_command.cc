@@ -139,7 +139,16 @@ Status revoke(const Invocation& invocation, const std::string& name) {
         "{0} and that no node has seen is not revoked: set the clock, and run this again in {0}",
         config::format_duration(date.ahead));
   }
-  session.sleep(date.ahead);
+  // A key that is issued next must be born after the date, by this machine's clock too.
+  const Nanos behind = date.unix_ms * 1ms - session.env().clock.wall();
+  if (behind > access::kMostSkew) {
+    return fail(
+        "the key is revoked, but this machine's clock is {0} behind, so a key that it issues for "
+        "{1} "
+        "within {0} is revoked too: set the clock first",
+        config::format_duration(behind), name);
+  }
+  session.sleep(std::max(date.ahead, behind + 1ms));
   fmt::print("Every key that was made for {} until now is revoked.\n", name);
   if (is_node) {
     fmt::print(
