@@ -206,6 +206,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A neighbour that was being struck out delayed a write](bugs/complaining-neighbour-delays-a-write.md)
 - [An heir that `confirm` let serve called its own disk lost (N126)](bugs/confirmed-heir-is-called-lost.md)
 - [An added volume's copy left out the range of a refused write](bugs/copier-and-a-refused-write.md)
+- [A standby's copy of a detached shard could be neither moved nor rebuilt (N337)](bugs/copy-of-a-detached-shard-never-moved.md)
 - [The standby committed cuts before it had heard of a new shard](bugs/cuts-outrun-a-new-shard.md)
 - [Damage to the last sync dropped an answered write in silence](bugs/damage-passes-for-a-torn-sync.md)
 - [N150: after a power cut, one damaged entry made a snapshot show later bytes](bugs/damaged-entry-passes-for-torn.md)

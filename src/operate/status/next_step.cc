@@ -9,6 +9,7 @@
 #include "status/move_progress.h"
 #include "status/problem_code.h"
 #include "wire/images.h"
+#include "wire/members.h"
 #include "wire/owners.h"
 #include "wire/record.h"
 
@@ -31,6 +32,13 @@ struct Voice {
 
   bool is_silent() const { return node == nullptr; }
 };
+
+// The cut that stands for the committed one in a shard that is detached. Zero for any other.
+std::uint64_t cut_of_detached(const wire::SiteRecord& record, const std::string& shard) {
+  const bool is_detached =
+      !wire::is_member(record, shard) && !wire::is_left_behind(record, wire::shard_id(shard));
+  return is_detached ? wire::last_commit_with(record, shard) : 0;
+}
 
 Voice voice_of(const std::string& name, const std::string& shard, std::uint64_t version,
                const Answers& answers) {
@@ -56,9 +64,11 @@ Voice voice_of(const std::string& name, const std::string& shard, std::uint64_t 
   } else if (voice.copy->phase() == ShardStatus::STARTING) {
     voice.objection = fmt::format("its copy on {} is starting", name);
   }
+  const std::uint64_t last_cut = cut_of_detached(answers.highest, shard);
+  const bool has_the_image = (voice.copy->is_in_step() && voice.copy->committed_cut() != 0) ||
+                             (last_cut != 0 && voice.copy->image_cut() >= last_cut);
   voice.is_in_step = voice.objection.empty() && voice.copy->phase() == ShardStatus::RECEIVING &&
-                     voice.copy->is_in_step() && voice.copy->committed_cut() != 0 &&
-                     node.problem().empty();
+                     has_the_image && node.problem().empty();
   return voice;
 }
 
@@ -259,8 +269,11 @@ class Judge {
   Step switched_at_standby() const {
     std::string obstacle;
     bool is_held = false;
+    // What the leaver has of a detached shard beyond its image is never committed.
+    const bool is_detached = cut_of_detached(record_, shard_.name) != 0;
     for (const Voice* member : {&stayer_, &joiner_}) {
-      if (member->is_in_step && member->copy->next_cut() >= leaver_.copy->next_cut()) {
+      if (member->is_in_step &&
+          (is_detached || member->copy->next_cut() >= leaver_.copy->next_cut())) {
         is_held = true;
       } else if (!member->is_silent() || obstacle.empty()) {
         obstacle = member->objection.empty() ? member->name + " is catching up" : member->objection;
