@@ -13,12 +13,16 @@ def test_a_restarted_shard_writes_without_the_link_and_its_local_copy(lab: Lab) 
     assert comes_true(lambda: takes_writes(lab), 20)
 
 
-def test_after_a_power_cut_the_third_voter_stands_in_for_a_dead_local_copy(lab: Lab) -> None:
+def test_after_a_power_cut_a_dead_local_copy_takes_the_operators_word_for_etcd(lab: Lab) -> None:
     small_lab(lab, set=LOCAL_COPIES)
     lab.wait_until_movable()
     lab.connect("east", "db000.log").pwrite(MAIL, 0)
     lab.kill("east")
     lab.start("east-etcd", "east-0", "east-2")
+    wait_until(lambda: "waits for east-1 to vote" in str(lab.status("east")["problems"]),
+               "the reason", 30)
+    assert not is_served_by(lab, "east-0")
+    lab.tidemark("confirm", site="east", trust_etcd=True, yes=True)
     wait_until(lambda: is_served_by(lab, "east-0"), "the owner", 30)
     assert lab.connect("east", "db000.log").pread(len(MAIL), 0) == MAIL
 

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "base/rules.h"
 #include "takeover/key_evidence.h"
 
@@ -28,6 +30,16 @@ Claim::Claim(env::Env env, notes::Poll::Question question, env::Revision made_at
   timer_->set(kTick);
 }
 
+bool Claim::awaits_the_local_copy() const {
+  const notes::proto::Vote vote = poll_.latest();
+  const bool is_from_an_upgrade = vote.has_owner() && vote.voters().empty();
+  const bool is_first =
+      (vote.is_unclaimed() || is_from_an_upgrade) && wire::same(vote.owner(), owner());
+  return events_.is_needed() && !is_first && !is_etcd_believed_ && !events_.has_operators_word() &&
+         std::ranges::count(poll_.silent(), question_.voters[1]) > 0 &&
+         rule_holds("a-break-of-etcd-needs-the-local-copy");
+}
+
 // An owner that may answer has not been replaced, so a blank voter has lost nothing that matters.
 void Claim::propose() {
   notes::proto::Vote vote = poll_.latest();
@@ -36,7 +48,9 @@ void Claim::propose() {
       poll_.may_propose(Basis::kQuorum) || !events_.may_answer() ? Basis::kQuorum : Basis::kVouched;
   if (!poll_.may_propose(basis)) return;
   if (!wire::is_later(vote.owner(), owner())) {
+    if (awaits_the_local_copy()) return;
     *vote.mutable_owner() = owner();
+    vote.clear_is_unclaimed();
     if (!has_won_) vote.set_claim(poll_.ballot_number());
   } else if (basis != Basis::kQuorum) {
     return;  // A vote that these have missed may have overruled that one.
@@ -78,8 +92,10 @@ void Claim::ask_etcd() {
     if (!doubt || key.epoch() != question_.epoch.number() || !wire::same(key.owner(), owner())) {
       return;
     }
-    if (doubt->is_unbroken_since(env::Revision{key.won().revision()}) ||
-        !rule_holds("a-break-of-etcd-needs-a-vote")) {
+    const env::Revision won_at{key.won().revision()};
+    is_etcd_believed_ = !doubt->covers(won_at);
+    propose();
+    if (doubt->is_unbroken_since(won_at) || !rule_holds("a-break-of-etcd-needs-a-vote")) {
       events_.on_holds();
     }
   });
@@ -87,7 +103,9 @@ void Claim::ask_etcd() {
 
 std::string Claim::problem() const {
   if (!events_.is_needed() || env_.clock.steady() - began_at_ < kQuietWait) return "";
-  const std::vector<std::string> silent = poll_.silent();
+  const bool needs_one = rival_.empty() && awaits_the_local_copy();
+  const std::vector<std::string> silent =
+      needs_one ? std::vector{question_.voters[1]} : poll_.silent();
   const std::string awaited =
       fmt::to_string(fmt::join(silent.empty() ? question_.voters : silent, " or "));
   if (!rival_.empty()) {

@@ -7,6 +7,11 @@
 //   the key has such a note, and etcd has had no break since         | goes on asking them
 //   the operator vouches for etcd, and no voter names a later owner  | goes on asking them
 //
+// Only an heir is sure to know of its handover: that may have been decided on its vote alone, or
+// the other voter's disk may have been put back. So the voters decide without the local copy only
+// if etcd has had no break since the last note, if the operator vouches for etcd, or if this owner
+// has never claimed the shard, and so cannot have an heir.
+//
 // While it lives it also enrols any voter that turns up blank. Destroying it cancels it.
 #pragma once
 
@@ -28,7 +33,7 @@ class Claim {
     Callback<const wire::Epoch&> on_superseded;
   };
 
-  // `made_at` is the revision of the shard's key.
+  // `made_at` is the revision of the shard's key. The second voter has the local copy.
   Claim(env::Env env, notes::Poll::Question question, env::Revision made_at, Events events);
 
   env::Revision made_at() const { return made_at_; }
@@ -37,6 +42,7 @@ class Claim {
 
  private:
   const wire::Owner& owner() const { return wire::last_move(question_.epoch, question_.shard); }
+  bool awaits_the_local_copy() const;
   void propose();
   void on_decided(const notes::proto::Vote& vote);
   void on_tick();
@@ -50,6 +56,7 @@ class Claim {
   std::string rival_;  // A later owner that a voter has named, in any round.
   bool has_won_ = false;
   bool has_asked_etcd_ = false;
+  bool is_etcd_believed_ = false;  // It has had no break since the last note, or is vouched for.
   notes::Poll poll_;
   wire::Register<mirror::ShardKey> key_;
   std::unique_ptr<env::Timer> timer_;

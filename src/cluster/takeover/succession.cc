@@ -98,6 +98,7 @@ void Succession::on_key(const site::Doubt& doubt, bool is_after_the_promises) {
   if (is_overtaken || (is_doubted && is_contested_)) return give_back();
   if (is_doubted) return;
   *vote.mutable_owner() = heir_;
+  vote.set_is_unclaimed(true);
   poll_->propose(std::move(vote), basis);
 }
 

@@ -59,11 +59,8 @@ Status confirm(Desk& desk, const std::string& site, bool is_meant, bool trusts_e
   }
   if (!status.local_copies.empty() && !ours.silent.empty()) {
     const auto silent = std::views::keys(ours.silent);
-    desk.say(
-        fmt::format("A handover that waits for the vote of {} goes ahead without it. Until they "
-                    "are back and the heir runs, do not put etcd back from a backup: the old owner "
-                    "could then serve without the heir's writes.",
-                    status::name_a_few({silent.begin(), silent.end()})));
+    desk.say(fmt::format("A handover that waits for the vote of {} goes ahead without it.",
+                         status::name_a_few({silent.begin(), silent.end()})));
   }
   if (wire::awaits_rejoin(ours.highest, site)) {
     desk.say(

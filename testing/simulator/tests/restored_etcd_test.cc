@@ -112,6 +112,20 @@ TEST(RestoredEtcd, NoCutPassesAShardThatWentAloneBesideAHungLeader) {
   EXPECT_OK(cluster.oracle().verdict());
 }
 
+// An owner needs that after a restore, while its local copy is away. Only the owner is told.
+Status vouch_that_no_heir_has_served(Cluster& cluster) {
+  TRY(cluster.await("its claim", [&] {
+    return status::causes_of(cluster.fresh_status("east")).contains("waits for east-1 to vote");
+  }));
+  admin::proto::Request order;
+  order.set_confirm(1);
+  order.set_trusts_etcd(true);
+  admin::Desk desk = cluster.desk();
+  status::Survey owner(desk.env(), std::vector<std::string>{"east-0"}, wire::SiteRecord{});
+  desk.await<status::Answers>([&](const auto& done) { owner.ask(order, 1s, done); });
+  return {};
+}
+
 TEST(RestoredEtcd, AnHeirThatSleptLosesNoWriteWhenEtcdShowsItsHandoverAgain) {
   Cluster cluster(1, {.shards = 1, .source_copies = 2, .move_after = 1s});
   ASSERT_OK(start_mirrored(cluster));
@@ -126,6 +140,7 @@ TEST(RestoredEtcd, AnHeirThatSleptLosesNoWriteWhenEtcdShowsItsHandoverAgain) {
   etcd.roll_back(sealed);
   cluster.hosts().start("east-2");
   cluster.hosts().start("east-0");
+  ASSERT_OK(vouch_that_no_heir_has_served(cluster));
   Client& client = cluster.traffic().client("east", "s0");
   ASSERT_OK(cluster.await("the old owner", [&] { return client.is_ready(); }));
   cluster.network().partition("east-0", "west");
@@ -184,6 +199,7 @@ TEST(RestoredEtcd, AConfirmedHeirDoesNotServeWithoutTheOldOwnersLaterWrites) {
   cut_power(cluster, "east");
   etcd.roll_back(backup);
   for (const char* node : {"east-0", "east-2"}) cluster.hosts().start(node);
+  ASSERT_OK(vouch_that_no_heir_has_served(cluster));
   ASSERT_TRUE(cluster.world().run_until([&] { return serves(cluster, "east-0"); }));
   cluster.run_for(3s);
   cut_power(cluster, "east");

@@ -66,7 +66,7 @@ TEST(ForgottenHandover, AnOldOwnerDoesNotUnsealOnItsOwnVote) {
   ASSERT_OK(rig.confirm("east"));
   EXPECT_FALSE(comes_to_serve(rig, "east-0"));
   EXPECT_THAT(rig.status_on("east-0").value().problem(),
-              testing::AllOf(HasSubstr("east-1 or east-2 to vote"), HasSubstr("--trust-etcd")));
+              testing::AllOf(HasSubstr("waits for east-1 to vote"), HasSubstr("--trust-etcd")));
   expect_no_loss(rig, "east-1");
 }
 
@@ -77,6 +77,46 @@ TEST(ForgottenHandover, TheThirdVoterAloneRemembersIt) {
   for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
   EXPECT_FALSE(comes_to_serve(rig, "east-0"));
   EXPECT_TRUE(knows_the_heir(rig, "east-0"));
+}
+
+// a-break-of-etcd-needs-the-local-copy
+TEST(ForgottenHandover, AThirdWhoseDiskWasPutBackTooDoesNotVoteForTheOldOwner) {
+  HandoverRig rig(1, kUnconfirmed);
+  ASSERT_OK(rig.start());
+  rig.machine("east-0").kill();
+  const auto backup = rig.etcd().snapshot();
+  const auto disk = rig.machine("east-2").disk().snapshot();
+  rig.at_the_swap([&] { rig.network().partition("east", "west"); });
+  ASSERT_OK(rig.await_serving("east-1"));
+  rig.run_for(2s);
+  cut_power(rig, "east");
+  rig.run_for(100ms);
+  rig.etcd().roll_back(backup);
+  rig.hosts().restore("east-2", disk);
+  for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
+  EXPECT_FALSE(comes_to_serve(rig, "east-0"));
+  expect_no_loss(rig, "east-1");
+}
+
+TEST(ForgottenHandover, OneThatWasDecidedOnOneVoteOutlastsABackupOfEtcd) {
+  HandoverRig rig(1, {.east_nodes = 4, .shards = 1, .source_copies = 2, .move_after = 2s});
+  ASSERT_OK(rig.start());
+  rig.machine("east-2").kill();
+  rig.run_for(10s);
+  const auto backup = rig.etcd().snapshot();
+  rig.network().partition("east", "west");
+  rig.machine("east-0").kill();
+  rig.run_for(25s);
+  ASSERT_OK(rig.confirm("east"));
+  ASSERT_OK(rig.await_serving("east-1"));
+  rig.run_for(2s);
+  cut_power(rig, "east");
+  rig.run_for(1s);
+  rig.etcd().roll_back(backup);
+  rig.network().heal_all();
+  for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
+  EXPECT_FALSE(rig.world().run_until([&] { return rig.serves("east-0"); }, 30s));
+  expect_no_loss(rig, "east-1");
 }
 
 // a-blank-voter-abstains
@@ -153,8 +193,10 @@ TEST(ForgottenHandover, AnEmptiedOwnerOfAShardThatTheStandbyNeverSawDoesNotServe
 }
 
 TEST(ForgottenHandover, OnlyOneOfTwoRivalsWins) {
-  for (int step = 0; step < 16; ++step) {
-    SCOPED_TRACE(step);
+  for (int round = 0; round < 32; ++round) {
+    SCOPED_TRACE(round);
+    const int step = round / 2;
+    const bool are_parted = round % 2 == 0;  // Only the heir can then win before they meet again.
     HandoverRig rig(step + 1, kUnconfirmed);
     ASSERT_OK(rig.start());
     rig.machine("east-0").pause();
@@ -163,14 +205,16 @@ TEST(ForgottenHandover, OnlyOneOfTwoRivalsWins) {
     rig.at_the_swap(
         [&] {
           rig.network().partition("east", "west");
-          rig.network().partition("east-0", "east-1");
+          if (are_parted) rig.network().partition("east-0", "east-1");
           rig.etcd().roll_back(before);
           rig.machine("east-0").resume();
         },
         step * 8ms);
-    ASSERT_OK(rig.await("an owner", [&] {
-      return !rig.machine("east-0").is_paused() && (rig.serves("east-0") || rig.serves("east-1"));
-    }));
+    ASSERT_OK(rig.await("the race", [&] { return !rig.machine("east-0").is_paused(); }));
+    if (!are_parted) {
+      ASSERT_OK(
+          rig.await("an owner", [&] { return rig.serves("east-0") || rig.serves("east-1"); }));
+    }
     rig.run_for(3s);
     rig.network().heal_all();
     ASSERT_OK(rig.await_movable());
@@ -201,6 +245,10 @@ TEST(ForgottenHandover, NoHeirWinsFromASealThatItsOwnerHasGonePast) {
     const auto handing_over = cut_power_at_the_swap(rig);
     ASSERT_OK(handing_over);
     for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
+    ASSERT_OK(rig.await("its claim", [&] {
+      return causes_of(rig.fresh_status("east")).contains("waits for east-1 to vote");
+    }));
+    ASSERT_OK(rig.confirm("east", /*trusts_etcd=*/true));
     ASSERT_OK(rig.await_serving("east-0"));
     rig.network().partition("east", "west");
     rig.run_for(2s);

@@ -1,6 +1,7 @@
 // Whom an owner and an heir need, among a shard's three voters.
 #include "node/state.pb.h"
 #include "node/tests/handover_rig.h"
+#include "notes/twin_file.h"
 #include "store/superblock.h"
 #include "wire/pack.h"
 
@@ -14,6 +15,13 @@ constexpr simulator::Shape kFourNodes{.east_nodes = 4, .shards = 1, .source_copi
 void cut_power_with_etcd(HandoverRig& rig) {
   cut_power(rig, "east");
   rig.etcd().restart_all();
+}
+
+// One that counts: it is stored, and names that node among the voters.
+bool has_a_vote(HandoverRig& rig, const std::string& node) {
+  const Bytes file = notes::read_twins(rig.machine(node).disk(), "/data/owners").value();
+  auto votes = wire::unpack<notes::proto::Votes>(file).value();
+  return std::ranges::count((*votes.mutable_by_shard())["s0"].vote().voters(), node) > 0;
 }
 
 TEST(Voters, AnOwnerRestartsWithNoOtherVoterAndNoLinkWhileEtcdHasRunOn) {
@@ -30,19 +38,36 @@ TEST(Voters, AnOwnerRestartsWithNoOtherVoterAndNoLinkWhileEtcdHasRunOn) {
   }
 }
 
-TEST(Voters, AfterAPowerCutAnOwnerNeedsEitherOfTheOthers) {
+TEST(Voters, AfterAPowerCutAnOwnerNeedsItsLocalCopyOrTheOperatorsWordForEtcd) {
   for (const int east_nodes : {2, 3}) {
-    for (const char* other : {"east-1", "east-2"}) {
+    for (const std::string_view other : {"east-1", "east-2"}) {
       SCOPED_TRACE(fmt::format("{} nodes, with {}", east_nodes, other));
       HandoverRig rig(1, {.east_nodes = east_nodes, .shards = 1, .source_copies = 2});
       ASSERT_OK(rig.Cluster::start(simulator::kLight));
       rig.run_for(3s);
       cut_power_with_etcd(rig);
       rig.hosts().start("east-0");
-      if (rig.config().nodes.contains(other)) rig.hosts().start(other);
+      if (rig.config().nodes.contains(std::string(other))) rig.hosts().start(std::string(other));
+      if (other != "east-1") {
+        EXPECT_FALSE(rig.await_serving("east-0", "s0", 10s));
+        EXPECT_THAT(rig.status_on("east-0").value().problem(), HasSubstr("for east-1 to vote"));
+        ASSERT_OK(rig.confirm("east", /*trusts_etcd=*/true));
+      }
       EXPECT_OK(rig.await_serving("east-0", "s0", 10s));
     }
   }
+}
+
+TEST(Voters, AnHeirThatHasYetToClaimItsShardNeedsOnlyTheThirdAfterAPowerCut) {
+  HandoverRig rig;
+  ASSERT_OK(rig.start());
+  rig.machine("east-0").kill();
+  ASSERT_OK(rig.await("the heir's key", [&] {
+    return rig.key().owner().number() == 1 && rig.key().state() != mirror::ShardKey::HANDING_OVER;
+  }));
+  cut_power_with_etcd(rig);
+  for (const char* node : {"east-1", "east-2"}) rig.hosts().start(node);
+  EXPECT_OK(rig.await_serving("east-1", "s0", 10s));
 }
 
 TEST(Voters, WithNeitherItWaitsUntilTheOperatorVouchesForEtcd) {
@@ -64,9 +89,7 @@ TEST(Voters, AThirdWithANewDiskIsEnrolledUnasked) {
   rig.hosts().wipe("east-2");
   rig.hosts().start("east-2");
   rig.run_for(3s);
-  cut_power_with_etcd(rig);
-  for (const char* node : {"east-0", "east-2"}) rig.hosts().start(node);
-  EXPECT_OK(rig.await_serving("east-0", "s0", 10s));
+  EXPECT_TRUE(has_a_vote(rig, "east-2"));
 }
 
 TEST(Voters, SoIsOneThatAReloadPutsInItsPlace) {
@@ -82,9 +105,7 @@ TEST(Voters, SoIsOneThatAReloadPutsInItsPlace) {
   }
   rig.run_for(3s);
   EXPECT_EQ(rig.key().heir_terms().third(), "east-3");
-  cut_power_with_etcd(rig);
-  for (const char* node : {"east-0", "east-3"}) rig.hosts().start(node);
-  EXPECT_OK(rig.await_serving("east-0", "s0", 10s));
+  EXPECT_TRUE(has_a_vote(rig, "east-3"));
 }
 
 Status take_back_to_before_votes(fake::Machine& machine) {
