@@ -105,6 +105,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Should a silent host's mirrors vouch for its cuts?](decisions/vouching-mirrors.md)
 - [Who gives the site-wide answer](decisions/watch.md)
 - [A way back that destroys nothing](decisions/way-back.md)
+- [What a restarted site may believe](decisions/what-a-restarted-site-may-believe.md)
 - [Who may write when a name has two users](decisions/who-may-write.md)
 - [Background work and a full machine](decisions/yielding.md)
 
@@ -167,6 +168,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A handover waited for the leader's next look](bugs/a-handover-waited-for-the-next-look.md)
 - [A long backlog delayed a handover](bugs/a-long-backlog-delayed-a-handover.md)
 - [N205: the move of a copy delayed a handover, or prevented it](bugs/a-move-delays-a-handover.md)
+- [A standby that had forgotten its promotion confirmed the deposed source (N153, N179)](bugs/a-standby-that-forgot-confirmed-the-source.md)
 - [A node that had just started refused every named key (N250)](bugs/a-starting-node-refused-named-keys.md)
 - [A test missed the overwriting that it waited for](bugs/a-test-missed-the-overwriting.md)
 - [A shard that a reload added waited for all three of its voters](bugs/added-shard-awaits-all-voters.md)
@@ -175,6 +177,8 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An adopted volume was served as zeroes after a move or a rebuild (N276)](bugs/adopted-volume-is-blank-after-a-move.md)
 - [An adopted volume that was added to a moved shard was served as zeroes](bugs/adopted-volume-of-a-moved-shard.md)
 - [`RequestsFail` missed the errors of a volume's first client](bugs/alert-misses-a-first-client.md)
+- [A node with an empty disk or no config believed an unsigned epoch (K32)](bugs/an-empty-disk-believed-an-unsigned-epoch.md)
+- [After a restore of etcd, an old owner and the third voter outvoted the heir (N193, U6)](bugs/an-old-owner-outvoted-its-heir.md)
 - [One unreadable key in etcd barred every shard's takeover](bugs/an-unreadable-key-barred-every-takeover.md)
 - [An attached volume took writes before the attach was stored](bugs/attach-before-it-was-stored.md)
 - [An attach overtook the backlog, and half a restore could be attached](bugs/attach-outruns-the-repair.md)

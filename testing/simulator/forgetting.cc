@@ -5,6 +5,7 @@
 #include "admin/confirm.h"
 #include "node/state.pb.h"
 #include "simulator/held_copy.h"
+#include "site/continuity.h"
 #include "site/stored_record.h"
 #include "wire/pack.h"
 #include "wire/record.h"
@@ -12,12 +13,17 @@
 namespace tidemark::simulator {
 namespace {
 
-// A disk also counts as new if its node has restarted with no shard, or could not read any.
-bool has_a_disk_that_seemed_empty(Cluster& cluster, const std::string& site) {
+// The disk of such a node may have been put back, for all that it can tell.
+bool has_a_restarted_node(Cluster& cluster, const std::string& site) {
   return std::ranges::any_of(cluster.config().nodes_of(site), [&](const std::string& name) {
-    const std::string mark = cluster.config().nodes.at(name).data_dir + "/new-disk";
-    return cluster.hosts().starts(name) > 1 && cluster.machine(name).disk().peek(mark) != nullptr;
+    return cluster.hosts().starts(name) > 1;
   });
+}
+
+// A new etcd too must first hear the source.
+bool has_heard_the_source(fake::Etcd& etcd) {
+  const auto noted = wire::unpack<site::proto::Continuity>(etcd.get(site::kContinuityKey).value);
+  return noted && noted->past() == site::proto::Continuity::KNOWN;
 }
 
 }  // namespace
@@ -46,12 +52,10 @@ void confirm_beside_an_emptied_site(Mayhem& m, const wire::Epoch& epoch,
                                     const admin::proto::ShardStatus& shard) {
   const std::string standby = m.cluster.standby();
   const Oracle& oracle = m.cluster.oracle();
-  const bool has_etcd_the_past = !m.rolled_back_etcds.contains(standby) &&
-                                 !m.restarted_etcds.contains(standby) &&
-                                 oracle.committed_cut() != 0;
   if (!shard.problem().contains("to confirm that it has not been promoted") ||
-      epoch.number() != oracle.epoch().number() || has_etcd_the_past ||
-      !(m.has_harmed_disk(standby) || has_a_disk_that_seemed_empty(m.cluster, standby))) {
+      epoch.number() != oracle.epoch().number() ||
+      has_heard_the_source(m.cluster.world().etcd(standby)) ||
+      !(m.has_harmed_disk(standby) || has_a_restarted_node(m.cluster, standby))) {
     return;
   }
   m.chores.begin([site = epoch.source_site()](Chore& chore) {

@@ -101,5 +101,6 @@ def test_a_group_with_no_config_refuses_a_file_that_its_disks_contradict(lab, mi
     lab.kill("east-0")
     lab.config.write_text(original)
     lab.start("east", "west")
+    lab.confirm("east")
     lab.wait_for_status("east", serving=True)
     assert_mail_survives_a_failover(lab)

@@ -31,6 +31,7 @@ def replace_keys(lab: Lab) -> None:
 def replace_authority(lab: Lab) -> None:
     replace_keys(lab)
     lab.start("all")
+    lab.confirm("east")
     lab.wait_for_status("east", serving=True)
     lab.tidemark("reload", site="east")
 

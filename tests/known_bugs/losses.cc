@@ -39,48 +39,5 @@ TEST(KnownBug, AKilledPromotionDoesNotStopTheHistory) {
   EXPECT_GT(points_of(cluster).size(), before);
 }
 
-bool comes_to_serve(Cluster& cluster, const std::string& node) {
-  const auto serves = [&] { return cluster.hosts().host(node)->open("s0.data").has_value(); };
-  return cluster.world().run_until(serves, 30s);
-}
-
-TEST(KnownBug, AnOldDiskAndAnEmptiedEtcdConfirmNoDeposedSource) {
-  Cluster cluster(1, kOnePair);
-  ASSERT_OK(cluster.start(kLight));
-  ASSERT_OK(cluster.catch_up());
-  cluster.run_for(2s);
-  cut_power(cluster, "east");
-  const auto disk = cluster.machine("west-0").disk().snapshot();
-  ASSERT_OK(cluster.promote("west"));
-  cut_power(cluster, "west");
-  cluster.machine("west-0").disk().restore(disk);
-  cluster.world().etcd("west").wipe();
-  cluster.hosts().start_the_dead();
-  SCOPED_TRACE("the promise");
-  EXPECT_FALSE(comes_to_serve(cluster, "east-0"));
-}
-
-TEST(KnownBug, AHandoverOnOneVoteOutlastsItsHeirAndABackupOfEtcd) {
-  Cluster cluster(1, {.east_nodes = 4, .shards = 1, .source_copies = 2, .move_after = 2s});
-  ASSERT_OK(cluster.start(kLight));
-  cluster.run_for(5s);
-  cluster.machine("east-2").kill();
-  cluster.run_for(10s);
-  const auto backup = cluster.world().etcd("east").snapshot();
-  cluster.network().partition("east", "west");
-  cluster.machine("east-0").kill();
-  cluster.run_for(25s);
-  ASSERT_OK(cluster.confirm("east"));
-  ASSERT_TRUE(comes_to_serve(cluster, "east-1"));
-  cluster.run_for(2s);
-  cut_power(cluster, "east");
-  cluster.run_for(1s);
-  cluster.world().etcd("east").roll_back(backup);
-  cluster.network().heal_all();
-  for (const char* node : {"east-0", "east-2"}) cluster.hosts().start(node);
-  SCOPED_TRACE("the promise");
-  EXPECT_FALSE(comes_to_serve(cluster, "east-0"));
-}
-
 }  // namespace
 }  // namespace tidemark::simulator

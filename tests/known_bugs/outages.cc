@@ -73,24 +73,6 @@ TEST(KnownBug, ARestoreAwaitsNoCutWhileTheStandInNeedsAWord) {
   EXPECT_LT((cluster.world().now() - began) / 1s, 20);
 }
 
-// East-1 holds a copy of the shard only once its site is the standby.
-TEST(KnownBug, ASourceRestartsUnaidedJustAfterTheStandbysEtcd) {
-  Cluster cluster(1, {.east_nodes = 2, .west_nodes = 1, .shards = 1});
-  ASSERT_OK(cluster.start(kLight));
-  ASSERT_OK(cluster.catch_up());
-  ASSERT_OK(cluster.promote("west"));
-  cluster.run_for(2s);
-  cut_power(cluster, "west");
-  cluster.hosts().start("east-1");
-  ASSERT_OK(cluster.rejoin("east"));
-  cluster.world().etcd("east").restart_all();
-  cluster.run_for(5s);
-  cluster.hosts().start("west-0");
-  cluster.run_for(20s);
-  SCOPED_TRACE("the promise");
-  EXPECT_TRUE(cluster.fresh_status("west").is_serving);
-}
-
 TEST(KnownBug, AShardTakesNoKeyOfItsOwnEarlierRunForARivals) {
   Cluster cluster(1, {.shards = 1});
   fake::Etcd& etcd = cluster.world().etcd("east");

@@ -7,10 +7,6 @@ from expected import check_scenario, shows
 SCENARIOS = {
     "AKilledPromotionDoesNotStopTheHistory":
         "K40: the pledge of a promotion that was killed stands for ten minutes.",
-    "AnOldDiskAndAnEmptiedEtcdConfirmNoDeposedSource":
-        "N153: a standby that has forgotten its promotion looks like one that has lost its etcd.",
-    "AHandoverOnOneVoteOutlastsItsHeirAndABackupOfEtcd":
-        "N193: the other two voters see what they would after a power cut with one dead host.",
 }
 
 

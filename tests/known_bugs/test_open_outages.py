@@ -13,11 +13,6 @@ def test_a_restore_awaits_no_cut_while_the_stand_in_needs_a_word() -> None:
     check_scenario("ARestoreAwaitsNoCutWhileTheStandInNeedsAWord")
 
 
-@shows("N179: a node that restarted with no shard's data passes for one with a new disk.")
-def test_a_source_restarts_unaided_just_after_the_standbys_etcd() -> None:
-    check_scenario("ASourceRestartsUnaidedJustAfterTheStandbysEtcd")
-
-
 @shows("N184: a shard starts again if etcd is put back to a key that its own disk wrote.")
 def test_a_shard_takes_no_key_of_its_own_earlier_run_for_a_rivals() -> None:
     check_scenario("AShardTakesNoKeyOfItsOwnEarlierRunForARivals")

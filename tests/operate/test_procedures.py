@@ -86,9 +86,11 @@ def test_replacing_the_authority(group: Deployment) -> None:
             (group.scratch / "data" / node / stamp).unlink()
         group.start_etcd(node)
         group.start_node(node)
-    wait_until(lambda: group.status("east")["health"] == "OK", "the group to run again")
+    for site in "east", "west":
+        wait_until(lambda: "3 of 3 answer" in group.tidemark("status", site=site).stdout, site)
 
     follow(group, "replacing-the-authority.md#3-sign-the-config-again")
+    wait_until(lambda: group.status("east")["health"] == "OK", "the group to run again")
     assert group.connect("east", "db000.data").pread(4, 0) == b"mail"
     group.wait_until_replicated()
     assert "unreachable" in run(BIN / "tidemark", "status", site="east",

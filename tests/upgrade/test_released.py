@@ -546,6 +546,7 @@ def test_a_site_that_it_promoted_restores_a_disk_beside_the_fenced_one(old):
     upgrade(old, *NODES[:3])
     old.confirm("west")
     assert_holds(old, "west", 1)
+    wait_until(lambda: old.tidemark("reload", site="west"), "a signature for the new disk", 30)
     lose_disk(old, "west-1")
     old.start_node("west-1")
     await_loss(old, "west")

@@ -29,7 +29,7 @@ void EpochGate::vouch_for_rejoin(const wire::Epoch& epoch) {
 
 Status EpochGate::check_epoch(const wire::SiteRecord& known, const wire::SiteRecord& news) const {
   const wire::Epoch& epoch = news.epoch();
-  if (!wire::changes_epoch(known, news) || events_.needs_no_proof(epoch) ||
+  if (!wire::changes_epoch(known, news) || events_.knows_epoch(epoch) ||
       (vouched_ && wire::has_same_terms(*vouched_, epoch))) {
     return {};
   }
@@ -44,8 +44,7 @@ bool EpochGate::is_rejoin(const wire::SiteRecord& news) const {
 }
 
 Status EpochGate::check_rejoin(const wire::SiteRecord& news) const {
-  // A node that would enter any epoch unproven has no image to give up.
-  if (!is_rejoin(news) || vouched_rejoin_ == news.epoch().number() || events_.needs_no_proof({})) {
+  if (!is_rejoin(news) || vouched_rejoin_ == news.epoch().number() || events_.has_no_image()) {
     return {};
   }
   return wire::check_rejoin(env_.network, news, own_site());

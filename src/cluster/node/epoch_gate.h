@@ -17,9 +17,10 @@ namespace tidemark::node {
 class EpochGate {
  public:
   struct Events {
-    std::function<const wire::SiteRecord&()> record;  // The node's.
-    std::function<bool(const wire::Epoch&)> needs_no_proof;
-    Callback<wire::SiteRecord> on_confirmed;  // Of a record that had to wait.
+    std::function<const wire::SiteRecord&()> record;      // The node's.
+    std::function<bool(const wire::Epoch&)> knows_epoch;  // It is in it, or one of its disks is.
+    std::function<bool()> has_no_image;                   // So a rejoin costs it nothing.
+    Callback<wire::SiteRecord> on_confirmed;              // Of a record that had to wait.
   };
 
   // `config` must outlive it.

@@ -57,7 +57,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
       stored_record_(wire::first_record(config.first_source)),
       gate_(env, config, name,
             {[this]() -> const wire::SiteRecord& { return record(); },
-             std::bind_front(&Node::needs_no_proof, this),
+             std::bind_front(&Node::knows_epoch, this), std::bind_front(&Node::has_no_image, this),
              [this](const wire::SiteRecord& confirmed) { membership_->learn(confirmed); }}),
       admin_(env.network, status::kService,
              {[](const env::Peer&) { return true; },
@@ -83,7 +83,7 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
         env, self_.data_dir + "/notes",
         notes::Notebook::Events{
             is_of_this_site, std::bind_front(&Node::testify, this),
-            std::bind_front(&Node::give_word, this),
+            std::bind_front(&Node::give_word, this), [this] { witness_->note_source_heard(); },
             [this](const std::string& shard) { return config_.shards.contains(shard); }});
     const bool is_upgraded =
         !began_empty_ && std::ranges::all_of(std::views::values(shards_), [](const auto& shard) {
@@ -117,13 +117,8 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
                                  [this] { check_leading(); },
                                  std::bind_front(&EpochGate::judge, &gate_)});
     etcd_watch_.emplace(env, config, name, *membership_);
-    new_disk_.emplace(env, self_.data_dir, began_empty_, [this] {
-      if (source_ && source_->confirmation().has_word()) return true;
-      // Before the first commit, no partner has anything to lend.
-      return etcd_watch_->do_commits_go_on() ||
-             (record().committed().number() == 0 &&
-              std::ranges::any_of(std::views::values(shards_), &Shard::applied_bytes));
-    });
+    witness_.emplace(env, config, name, *membership_, began_empty_,
+                     [this] { return source_ && source_->confirmation().has_word(); });
     detaches_.emplace(env, config, self_, *membership_);
     promotion_hold_.emplace(env, config, name, *membership_);
     promotion_hold_->begin(voter_->accepted_before_start(), 0ns);
@@ -183,21 +178,25 @@ mirror::proto::Testimony Node::testify(const mirror::proto::ToNotebook& question
 
 // A node that was cut off or frozen may have missed a promotion, so its own record is not enough.
 void Node::give_word(bool is_for_this_site, Callback<mirror::proto::Testimony> done) {
-  auto answer = [this, done = std::move(done)](const Result<site::StoredRecord>& stored) mutable {
+  auto answer = [this, is_for_this_site,
+                 done = std::move(done)](const Witness::Reading& reading) mutable {
+    const Result<site::StoredRecord>& stored = reading.stored;
     const bool has_missed_one =
         stored && stored->record.epoch().number() > record().epoch().number();
     mirror::proto::Testimony word;
     *word.mutable_epoch() = has_missed_one ? stored->record.epoch() : record().epoch();
     *word.mutable_config() = keeper_.edition().version();
-    word.set_has_word(source_ && source_->confirmation().has_lasting_word());
+    // The other site asks only to know that a source runs.
+    const bool needs_none = !is_for_this_site && config_.failover.start_unconfirmed;
+    word.set_has_word(source_ && (needs_none || source_->confirmation().has_lasting_word()));
     word.set_is_unsure(!stored || !membership_->is_informed() || membership_->holds_commits());
-    word.set_needs_other_copies(stored && !etcd_watch_->speaks_for_its_site(stored->record));
-    word.set_is_incomplete(new_disk_->is_new() &&
-                           !(stored && etcd_watch_->has_the_past(stored->record)));
+    word.set_needs_other_copies(
+        stored && !etcd_watch_->speaks_for_its_site(stored->record, reading.has_etcd_the_past));
+    word.set_is_incomplete(!witness_->knows_the_past() && !reading.has_etcd_the_past);
     done(std::move(word));
   };
-  if (is_for_this_site) return answer(fail("etcd was not asked"));
-  site::read_record(env_.etcd, lifetime_.guard(std::move(answer)));
+  if (is_for_this_site) return answer({fail("etcd was not asked")});
+  witness_->read_etcd(std::move(answer));
 }
 
 void Node::note_promotion(const wire::Epoch& epoch) {
@@ -237,18 +236,22 @@ const wire::SiteRecord& Node::record() const {
   return membership_ ? membership_->record() : stored_record_;
 }
 
-// An empty disk has nothing to lose, and no epoch to compare with.
-bool Node::needs_no_proof(const wire::Epoch& epoch) const {
-  // Until the group has a config, nodes may run 0.1.0.
-  const bool has_config = group::is_accepted(keeper_.edition().version());
-  if (!has_config || wire::has_same_terms(record().epoch(), epoch)) return true;
-  bool is_empty = !membership_ || !membership_->is_informed();
-  for (const auto& [name, shard] : shards_) {
-    if (!shard->stored_record().has_epoch()) continue;
-    if (wire::has_same_terms(shard->stored_record().epoch(), epoch)) return true;
-    is_empty = false;
-  }
-  return is_empty;
+bool Node::knows_epoch(const wire::Epoch& epoch) const {
+  // 0.1.0 signed nothing, and its groups hold no config until their upgrade has ended.
+  const bool is_being_upgraded =
+      !group::is_accepted(keeper_.edition().version()) &&
+      std::ranges::any_of(std::views::values(shards_), &Shard::is_of_an_earlier_release);
+  return is_being_upgraded || wire::has_same_terms(record().epoch(), epoch) ||
+         std::ranges::any_of(std::views::values(shards_), [&](const auto& shard) {
+           return shard->stored_record().has_epoch() &&
+                  wire::has_same_terms(shard->stored_record().epoch(), epoch);
+         });
+}
+
+bool Node::has_no_image() const {
+  return (!membership_ || !membership_->is_informed()) &&
+         std::ranges::none_of(std::views::values(shards_),
+                              [](const auto& shard) { return shard->stored_record().has_epoch(); });
 }
 
 void Node::learn_epoch(const wire::Epoch& epoch) {

@@ -15,10 +15,10 @@
 #include "node/etcd_watch.h"
 #include "node/forgotten_detaches.h"
 #include "node/lost_time.h"
-#include "node/new_disk.h"
 #include "node/promotion_hold.h"
 #include "node/room_to_keep.h"
 #include "node/shard.h"
+#include "node/witness.h"
 #include "notes/ballot_box.h"
 #include "notes/notebook.h"
 #include "ship/carrier.h"
@@ -85,7 +85,8 @@ class Node : public nbd::Catalog {
   bool is_worth_keeping(const std::string& name) const;  // The client of that export.
   site::Members members() const;
   std::vector<RoomToKeep::Unsaved> unsaved() const;
-  bool needs_no_proof(const wire::Epoch& epoch) const;
+  bool knows_epoch(const wire::Epoch& epoch) const;
+  bool has_no_image() const;
   void learn_epoch(const wire::Epoch& epoch);
   void on_record();
   void on_leader();
@@ -120,7 +121,7 @@ class Node : public nbd::Catalog {
   std::optional<PromotionHold> promotion_hold_;    // With replication.
   std::optional<ForgottenDetaches> detaches_;      // With replication.
   std::optional<EtcdWatch> etcd_watch_;            // With replication.
-  std::optional<NewDisk> new_disk_;                // With replication.
+  std::optional<Witness> witness_;                 // With replication.
   std::pair<std::uint64_t, std::uint64_t> epoch_;  // Its number and ballot.
   env::LooseWorkers loose_{env_.loop};
   std::optional<source::SourceSite> source_;  // Of that epoch.

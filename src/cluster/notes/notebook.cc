@@ -116,8 +116,7 @@ void Notebook::give_word(wire::CallerId caller) {
 
 // A read vouches only to those who asked before it began. That it failed goes for all.
 void Notebook::give_word_to_the_other_site() {
-  auto on_word = [this, in_time = std::ssize(owed_words_)](mirror::proto::Testimony word) {
-    if (!notes_.beginnings().empty()) word.clear_is_incomplete();  // This disk has met the source.
+  auto on_word = [this, in_time = std::ssize(owed_words_)](const mirror::proto::Testimony& word) {
     const auto end = word.is_unsure() ? owed_words_.end() : owed_words_.begin() + in_time;
     for (const wire::CallerId caller : std::span(owed_words_.begin(), end)) {
       if (callers_.has(caller)) callers_.send(caller, wire::pack(word));
@@ -186,6 +185,7 @@ void Notebook::revoke(wire::CallerId caller, const mirror::proto::ToNotebook& re
 
 void Notebook::take_beginning(wire::CallerId caller, const mirror::proto::ToNotebook& request) {
   if (!is_node(caller, false) || notes_.beginnings_size() >= kMaxNotes) return;
+  events_.on_beginning();
   mirror::proto::Note& note = (*notes_.mutable_beginnings())[request.shard()];
   if (note.epoch() <= request.note().epoch()) note = request.note();
   owed_receipts_.push_back(caller);

@@ -22,6 +22,7 @@ class Notebook {
     std::function<mirror::proto::Testimony(const mirror::proto::ToNotebook& question)> testify;
     // As in source/confirmation.h.
     std::function<void(bool is_for_this_site, Callback<mirror::proto::Testimony>)> give_word;
+    Callback<> on_beginning;  // Of a shard of the other site, which has the word for that.
     std::function<bool(const std::string& shard)> has_shard;  // The config.
   };
 

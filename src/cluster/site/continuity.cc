@@ -52,7 +52,8 @@ Result<proto::Continuity> parse(const Result<env::Entry>& entry) {
 
 Doubt::Doubt(const proto::Continuity& noted, env::Revision its_revision)
     : break_at_(noted.break_at() != 0 ? env::Revision{noted.break_at()} : its_revision),
-      is_vouched_for_(noted.is_vouched_for()) {}
+      is_vouched_for_(noted.is_vouched_for()),
+      past_(noted.past()) {}
 
 bool Doubt::covers(env::Revision written_at) const {
   return !is_vouched_for_ && (!break_at_ || written_at <= *break_at_) &&

@@ -27,10 +27,12 @@ class Doubt {
   bool is_unbroken_since(env::Revision then) const { return break_at_ && then > *break_at_; }
   // Whether a key that was written then may have had later values. So may an absent one.
   bool covers(env::Revision written_at) const;
+  proto::Continuity::Past past() const { return past_; }
 
  private:
   std::optional<env::Revision> break_at_;
   bool is_vouched_for_ = false;
+  proto::Continuity::Past past_ = proto::Continuity::DOUBTED;
 };
 
 // Calls `read`, which reads keys and then calls its argument. `done` gets the doubt that applies to

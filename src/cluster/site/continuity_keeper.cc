@@ -6,15 +6,15 @@ namespace {
 // In a rolling restart, each member must be listed again before the next one stops.
 constexpr Nanos kInterval = 250ms;
 
+}  // namespace
+
 proto::Continuity successor_of(const wire::Register<proto::Continuity>& key) {
   proto::Continuity next = key.value();
   if (next.break_at() == 0) next.set_break_at(std::to_underlying(key.entry().revision));
   return next;
 }
 
-}  // namespace
-
-ContinuityKeeper::ContinuityKeeper(env::Env env, Callback<bool, Callback<>> before_break)
+ContinuityKeeper::ContinuityKeeper(env::Env env, Callback<bool, Callback<bool>> before_break)
     : env_(env), before_break_(std::move(before_break)) {
   look();
 }
@@ -46,8 +46,10 @@ void ContinuityKeeper::note_break(const RollCall& roll) {
   if (!is_first) env_.log.warn("most of etcd's members have restarted, so its keys may be old");
   proto::Continuity next;
   next.mutable_runs()->Assign(roll.runs.begin(), roll.runs.end());
-  before_break_(is_first,
-                lifetime_.guard([this, next] { key_.swap(next, [this](wire::Swap) { rest(); }); }));
+  before_break_(is_first, lifetime_.guard([this, next, is_first](bool is_inherited) mutable {
+    if (!is_first || !is_inherited) next.set_past(proto::Continuity::DOUBTED);
+    key_.swap(next, [this](wire::Swap) { rest(); });
+  }));
 }
 
 // A new run has caught up when it answers. It is listed only if the old majority has outlasted

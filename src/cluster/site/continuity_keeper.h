@@ -1,4 +1,4 @@
-// The two who write the key of site/continuity.h: the leader, and the operator through any node.
+// Writes the key of site/continuity.h: for the leader, and for the operator through any node.
 #pragma once
 
 #include "env/env.h"
@@ -7,12 +7,15 @@
 
 namespace tidemark::site {
 
+// The value from which the key's next one is made, unless that notes a break.
+proto::Continuity successor_of(const wire::Register<proto::Continuity>& key);
+
 // The leader's. Lists each member that has restarted while most ran on, and notes each break.
 class ContinuityKeeper {
  public:
   // A break is noted only once `before_break` has called its second argument. The first says that
-  // the key is absent, as in a new etcd.
-  ContinuityKeeper(env::Env env, Callback<bool, Callback<>> before_break);
+  // the key is absent, as in a new etcd. The answer says that an earlier release has kept etcd.
+  ContinuityKeeper(env::Env env, Callback<bool, Callback<bool>> before_break);
 
  private:
   void look();
@@ -22,7 +25,7 @@ class ContinuityKeeper {
   void rest();
 
   env::Env env_;
-  Callback<bool, Callback<>> before_break_;
+  Callback<bool, Callback<bool>> before_break_;
   wire::Register<proto::Continuity> key_{env_.etcd, kContinuityKey, kContinuityFormat};
   bool has_warned_ = false;
   std::unique_ptr<env::Timer> timer_ = env_.loop.timer([this] { look(); });

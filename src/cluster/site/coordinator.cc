@@ -38,7 +38,7 @@ Coordinator::Coordinator(env::Env env, Members members, wire::SiteRecord record,
                   on_report(caller, std::move(report));
                 },
                 [this](wire::CallerId caller) { reports_.erase(caller); }}),
-      continuity_(env, [this](bool is_first, Callback<> on_marked) {
+      continuity_(env, [this](bool is_first, Callback<bool> on_marked) {
         is_break_the_first_ = is_first;
         on_marked_ = std::move(on_marked);
         decide_soon();
@@ -293,7 +293,8 @@ bool Coordinator::may_wait_for_newcomers() {
 void Coordinator::decide() {
   if (is_busy_ || !stored_.is_known() || is_stored_in_doubt_) return;
   // An empty etcd has no old keys. If it is not a new one, the nodes' records show that.
-  if (on_marked_ && is_break_the_first_ && found_no_record_) std::exchange(on_marked_, {})();
+  if (on_marked_ && is_break_the_first_ && found_no_record_)
+    std::exchange(on_marked_, {})(is_inherited_);
   const wire::SiteRecord next = wanted_record();
   // Reads pass while etcd's space alarm refuses every write, so they alone prove nothing.
   auto note_success = [this] {
@@ -304,7 +305,7 @@ void Coordinator::decide() {
   is_busy_ = true;
   stored_.swap_in_its_format(
       next, [this, note_success, marks = on_marked_ != nullptr](wire::Swap outcome) {
-        if (marks && outcome == wire::Swap::kDone) std::exchange(on_marked_, {})();
+        if (marks && outcome == wire::Swap::kDone) std::exchange(on_marked_, {})(is_inherited_);
         if (stored_.is_known()) note_success();
         on_etcd_answer();
       });
@@ -324,6 +325,8 @@ void Coordinator::on_etcd_answer() {
     }
     return;
   }
+  if (!has_read_) is_inherited_ = stored_.value().format() < wire::kRecordFormat;
+  is_inherited_ &= stored_.value().has_epoch();
   is_stored_in_doubt_ = learn(stored_.value()) == Verdict::kInDoubt;
   if (is_stored_in_doubt_) return;
   if (!std::exchange(has_read_, true)) {

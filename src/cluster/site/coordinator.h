@@ -95,7 +95,8 @@ class Coordinator {
   bool has_read_ = false;     // Until then, this node's record may be stale, and is not announced.
   bool is_stored_in_doubt_ = false;  // It may be a true promotion, so it is not overwritten.
   bool found_no_record_ = false;     // At its first read.
-  Callback<> on_marked_;             // Set while a break awaits its mark.
+  bool is_inherited_ = false;  // etcd has had a record ever since it found one in an older format.
+  Callback<bool> on_marked_;   // Set while a break awaits its mark.
   bool is_break_the_first_ = false;
   bool is_busy_ = false;
   bool is_decision_posted_ = false;

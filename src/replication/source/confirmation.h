@@ -9,7 +9,7 @@
 //   every node of the other site  | none knows a later epoch
 //   the operator                  | they promote this site, or run `tidemark confirm`
 //
-// A node whose disk and etcd may both have lost a promotion (node/new_disk.h) calls its answer
+// A node whose disk and etcd may both have lost a promotion (node/witness.h) calls its answer
 // incomplete. Unless the group is new, it is then no witness, and a word takes a shard whose copies
 // all are.
 //

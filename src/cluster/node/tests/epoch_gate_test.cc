@@ -64,6 +64,15 @@ TEST_F(Warrants, AnUnsignedEpochInEtcdIsOverwritten) {
   expect_nothing_changes();
 }
 
+TEST_F(Warrants, ANodeWithAnEmptyDiskBelievesNoUnsignedEpochEither) {
+  group.world.machine("west-0").kill();
+  group.world.machine("west-0").disk().wipe();
+  put_in_etcd(next_epoch());
+  group.start("west-0");
+  group.world.run_for(10s);  // Every node must first deny it.
+  expect_nothing_changes();
+}
+
 TEST_F(Warrants, ANodesSignatureDoesNotCount) {
   wire::Epoch epoch = next_epoch();
   ASSERT_OK(wire::add_warrant(group.world.machine("west-1").env().network, epoch));

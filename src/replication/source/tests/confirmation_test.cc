@@ -251,20 +251,88 @@ TEST(Confirmation, ANodeOfTheFirstSourceIsAWitnessThoughItHasNeverHadData) {
   EXPECT_TRUE(group.ever_serves("west"));
 }
 
-TEST(Confirmation, IsTheWayOnOnceANodeThatHasNeverHadDataHasRestarted) {
-  Group group(1, Shape{.east_nodes = 2, .west_nodes = 1, .shards = 1});
+TEST(Confirmation, SoIsOneThatRestartedBeforeItsEtcdDidButNotOneThatRestartedAfter) {
+  for (const bool is_node_first : {true, false}) {
+    SCOPED_TRACE(is_node_first);
+    Group group(1, Shape{.east_nodes = 2, .west_nodes = 1, .shards = 1});
+    ASSERT_OK(group.start_and_rest());
+    ASSERT_OK(group.promote("west"));
+    group.run_for(2s);
+    cut_power(group, "west");
+    if (is_node_first) group.hosts().start("east-1");
+    ASSERT_OK(group.rejoin("east"));
+    group.world().etcd("east").restart_all();
+    if (!is_node_first) group.hosts().start("east-1");
+    group.run_for(5s);
+    group.hosts().start("west-0");
+    EXPECT_EQ(group.ever_serves("west"), is_node_first);
+    ASSERT_OK(group.confirm("west"));
+    EXPECT_TRUE(group.ever_serves("west"));
+  }
+}
+
+// a-restarted-site-may-have-forgotten
+TEST(Confirmation, AStandbyThatWasPutBackToBeforeItsPromotionGivesNoWord) {
+  for (const int nodes : {1, 2, 3}) {
+    for (const std::string_view fate : {"emptied", "restored", "down"}) {
+      SCOPED_TRACE(fmt::format("{} nodes, and etcd is {}", nodes, fate));
+      Group group(1, Shape{.east_nodes = 1, .west_nodes = nodes, .shards = 1});
+      ASSERT_OK(group.start_and_rest());
+      cut_power(group, "east");
+      fake::Etcd& etcd = group.world().etcd("west");
+      const auto backup = etcd.snapshot();
+      std::map<std::string, fake::Disk::Snapshot> disks;
+      for (const std::string& node : group.config().nodes_of("west")) {
+        disks.emplace(node, group.machine(node).disk().snapshot());
+      }
+      ASSERT_OK(group.promote("west"));
+      cut_power(group, "west");
+      group.run_for(100ms);  // A write of the site's record may be on its way.
+      for (const auto& [node, disk] : disks) group.machine(node).disk().restore(disk);
+      if (fate == "emptied") etcd.wipe();
+      if (fate == "restored") etcd.roll_back(backup);
+      etcd.faults().down = fate == "down";
+      group.hosts().start_the_dead();
+      EXPECT_FALSE(group.ever_serves("east"));
+      EXPECT_THAT(group.causes("east"), HasSubstr("run `tidemark confirm --site east`"));
+    }
+  }
+}
+
+TEST(Confirmation, OnlyAPowerCutOfBothSitesAtOnceNeedsTheOperator) {
+  Group group(1, Shape{});
   ASSERT_OK(group.start_and_rest());
-  ASSERT_OK(group.promote("west"));
-  group.run_for(2s);
-  cut_power(group, "west");
-  group.hosts().start("east-1");
-  ASSERT_OK(group.rejoin("east"));
-  group.world().etcd("east").wipe();
-  group.run_for(5s);
-  group.hosts().start("west-0");
-  EXPECT_FALSE(group.ever_serves("west"));
-  ASSERT_OK(group.confirm("west"));
-  EXPECT_TRUE(group.ever_serves("west"));
+  auto serves_after = [&](const std::vector<std::string>& sites, bool with_etcd) {
+    group.run_for(5s);
+    for (const std::string& site : sites) {
+      cut_power(group, site);
+      if (with_etcd) group.world().etcd(site).restart_all();
+    }
+    group.hosts().start_the_dead();
+    return group.ever_serves("east");
+  };
+  EXPECT_TRUE(serves_after({"west"}, true));
+  EXPECT_TRUE(serves_after({"east"}, true));
+  EXPECT_TRUE(serves_after({"east", "west"}, false));  // As in an upgrade.
+  EXPECT_FALSE(serves_after({"east", "west"}, true));
+  ASSERT_OK(group.confirm("east"));
+  EXPECT_OK(group.await_serving("east"));
+  EXPECT_TRUE(serves_after({"east", "west"}, false));
+}
+
+TEST(Confirmation, ADeposedSiteThatLostPowerIsAWitnessOnceItHasHeardTheNewSource) {
+  Group group(1, kTwoShards);
+  ASSERT_OK(group.start_and_rest());
+  for (const char* site : {"east", "west"}) {
+    cut_power(group, site);
+    group.world().etcd(site).restart_all();
+    if (site == std::string_view("east")) {
+      ASSERT_OK(group.promote("west"));
+    }
+    group.start_site(site);
+    group.run_for(3s);
+  }
+  EXPECT_OK(group.await_serving("west"));
 }
 
 TEST(Confirmation, NoOneDeadStandbyNodeKeepsTheSourceWaiting) {
