@@ -267,11 +267,10 @@ def test_a_site_rejoins_though_a_new_shards_second_copy_is_dead(lab: Lab, is_wip
     if is_wiped:
         lab.wipe("west-2")
     lab.start("west-2")
-    kept = lab.dir / "data/east-1/shards/mbx009/salvage/epoch-1/mail.data.changes"
-    wait_until(lambda: file.read_bytes()[-MIB:] != mail[-MIB:], "the west's image to replace it")
-    # Its beginning may have crossed before the east was lost. Then the west's image has that.
-    image = await_volume(lab, "west", "mail.data@stale").pread(len(mail), 0)
-    crossed = len(os.path.commonprefix([bytes(image), mail])) // 4096 * 4096
-    wait_until(lambda: file.read_bytes() == image and kept.read_bytes()[crossed:] == mail[crossed:],
-               "all the rest to be set aside")
+    wait_until(lambda: "is rebuilt from" in lab.tidemark("restore", site="west", check=False).stdout,
+               "a plan that takes the old source's copy", 60)
+    assert file.read_bytes() == mail
+    lab.tidemark("restore", site="west", yes=True)
+    assert await_volume(lab, "west", "mail.data@stale").pread(len(mail), 0) == mail
+    assert file.read_bytes() == mail
     assert "mail.data" not in lab.exports("west")

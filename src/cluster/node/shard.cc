@@ -3,6 +3,7 @@
 #include <cerrno>
 
 #include "base/life.h"
+#include "base/rules.h"
 #include "config/change.h"
 #include "group/withheld.h"
 #include "node/layouts.h"
@@ -26,6 +27,15 @@ restore::Service::Keep keeper_for_a_rollback(Copy& copy, const std::string& volu
       copy.env.disk, copy.disk.store(), copy.disk.folder(), copy.epoch(),
       *ship::find_volume(copy.disk.state().layout(), volume), restore::kSpareBytes);
   return std::bind_front(&rejoin::Overwritten::keep, std::move(overwritten));
+}
+
+// The rejoin began before this owner served, so whatever it serves replaces the old source's copy.
+// With no image of its own it waits for a restore, which takes that copy.
+bool has_missed_its_carry_back(const Copy& copy) {
+  const wire::Epoch& epoch = copy.record.epoch();
+  return copy.is_owner() && copy.record.has_standby() && epoch.parent_cut().number() != 0 &&
+         !epoch.is_planned() && !epoch.has_back_to() && epoch.owners().contains(copy.shard.name) &&
+         !wire::began_with(epoch, copy.shard.name) && rule_holds("no-blank-shard-after-a-rejoin");
 }
 
 status::Code code_of(StopReason reason) {
@@ -155,7 +165,9 @@ Status Shard::take(NextRole next) {
     case NextRole::kDeposed:
       return go_on_as<Deposed>();
     case NextRole::kFounding:
-      return found();
+      if (!has_missed_its_carry_back(*this)) return found();
+      give_up_as_lost("the old source");
+      return {};
     case NextRole::kInheriting:
       return inherit();
     case NextRole::kSteppingDown:
@@ -163,6 +175,10 @@ Status Shard::take(NextRole next) {
       return role().follow();
     case NextRole::kPromoting:
       if (const auto held = as<Receiving>()->cut_to_promote()) {
+        if (!held->held.has_cut() && has_missed_its_carry_back(*this)) {
+          give_up_as_lost("the old source");
+          return {};
+        }
         return become<Promoting>({}, *held).follow();
       }
       if (!is_owner()) {
