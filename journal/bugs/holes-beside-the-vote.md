@@ -20,7 +20,7 @@ The first five were found [by reading](../reviews/changed-with-the-vote.md), and
 | The shard's key | The heir grafts before it reads the key. |
 | Nowhere: bar handovers while the site runs on the operator's word | Mail would stay down in the very outage that handovers are for. |
 
-A local copy that crashes within milliseconds of a new run has the list from before. It then does not end in the seal's run, and the heir goes unchecked as before.
+A local copy could miss a new run, and the heir then went unchecked. That was [fixed later](heir-misses-its-owners-last-run.md).
 
 ## Why N193 stays
 

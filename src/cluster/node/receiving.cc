@@ -12,6 +12,7 @@
 #include "status/coverage.h"
 #include "status/problem_code.h"
 #include "status/two_images.h"
+#include "store/run_ends.h"
 #include "takeover/handover.h"
 #include "wire/images.h"
 #include "wire/members.h"
@@ -27,6 +28,14 @@ constexpr Nanos kEnquiryInterval = 2s;
 constexpr Nanos kRoomInterval = 2s;
 constexpr Nanos kRoomIntervalWhileFilling = 50ms;
 constexpr std::size_t kMostCutsOnTheirWay = 16;
+
+// An owner lists them all, down to a place without a run. The door gives only the last two.
+std::vector<store::Position> runs_in(const ship::proto::Follow& order,
+                                     const std::vector<store::Position>& known) {
+  std::vector<store::Position> told = ship::from_wire(order.run_ends());
+  if (told.size() != 2 || told.back().incarnation == 0) return told;
+  return store::with_next_run(known, told.back(), told.front());
+}
 
 }  // namespace
 
@@ -275,9 +284,20 @@ Status Receiving::follow_owner(const ship::proto::Follow& order) {
   const bool must_set_aside =
       order.is_foreign() && !sets_aside && rule_holds("a-local-copy-sets-lost-writes-aside");
   if (!takes_cuts() && !must_set_aside) {
-    *state().mutable_owners_run_ends() = order.run_ends();
-    copy_.disk.save_state([] {});
-    return {};
+    const auto known = ship::from_wire(state().owners_run_ends());
+    const auto runs = runs_in(order, known);
+    *state().mutable_owners_run_ends() = ship::to_wire(runs);
+    // An heir whose list lacked a run that it holds could not tell the standby's history from its
+    // own.
+    if (std::ranges::equal(runs, known, {}, &store::Position::incarnation,
+                           &store::Position::incarnation) ||
+        !rule_holds("a-local-copy-stores-each-run-first")) {
+      copy_.disk.save_state([] {});
+      return unstored_layouts_ == 0 ? Status{} : later("it is storing its owner's runs");
+    }
+    ++unstored_layouts_;
+    copy_.disk.save_state(lifetime_.guard([this] { --unstored_layouts_; }));
+    return later("it is storing its owner's runs");
   }
   // A restore takes the later of the two images.
   const bool is_dated = is_a_cut(state().image()) || is_last_image(state().image(), copy_.epoch());

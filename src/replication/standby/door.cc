@@ -184,8 +184,18 @@ void Door::pass_on(ship::proto::ToStandby message, Bytes body) {
   }
   if (sender_kind_ == Sender::kStandIn && rule_holds("ship-only-your-own")) {
     if (!stood_in_to_) stood_in_to_ = replica_->inbox().newest();
-    const Status taken =
+    const wire::Position before = stood_in_to_->exact();
+    Status taken =
         ship::take_from_stand_in(*stood_in_to_, events_.epoch().number(), mandate_, message, body);
+    // A stand-in's batch lies within one run, so this is just where the run before ended.
+    if (taken && !replica_->inbox().commitment().takes_cuts && before.lsn() != 0 &&
+        before.incarnation() != stood_in_to_->exact().incarnation()) {
+      ship::proto::Follow next_run;
+      *next_run.add_run_ends() = stood_in_to_->exact();
+      *next_run.add_run_ends() = before;
+      taken = events_.follow_owner(next_run);
+      if (!sender_) return;
+    }
     if (!taken) return turn_sender_away(taken.error());
   }
   replica_->on_message(std::move(message), std::move(body));

@@ -42,4 +42,19 @@ bool lead_up_to(std::vector<Position> ends, const Position& end) {
          ends.back().lsn < end.lsn && !rules_out(ends, end);
 }
 
+std::vector<Position> with_next_run(std::vector<Position> ends, const Position& last,
+                                    const Position& next) {
+  if (lead_up_to(ends, next)) return ends;
+  const Position floor{0, Lsn{std::to_underlying(last.lsn) - 1}};
+  if (!lead_up_to(ends, last)) ends = {last, floor};
+  ends.erase(ends.begin(), std::ranges::find(ends, last.incarnation, &Position::incarnation));
+  ends.front().lsn = last.lsn;
+  ends.insert(ends.begin(), {next.incarnation, next.lsn});
+  if (ends.size() > kMostRuns + 1) {
+    ends.pop_back();
+    ends.back().incarnation = 0;
+  }
+  return ends;
+}
+
 }  // namespace tidemark::store

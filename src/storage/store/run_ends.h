@@ -17,5 +17,9 @@ std::vector<Position> run_ends_of(const pb::Superblock& superblock, Lsn head);
 bool rules_out(std::span<const Position> ends, const Position& position);
 // Whether they say anything of the history that leads to `end`. Their newest run may have gone on.
 bool lead_up_to(std::vector<Position> ends, const Position& end);
+// The runs of a history in which the run of `next` began just at `last`. It keeps what `ends` say
+// of the time before, and they stay as they are if they lead up to `next`.
+std::vector<Position> with_next_run(std::vector<Position> ends, const Position& last,
+                                    const Position& next);
 
 }  // namespace tidemark::store

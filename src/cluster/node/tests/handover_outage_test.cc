@@ -115,6 +115,48 @@ TEST(HandoverInAnOutage, AnHeirOfASiteThatWentBackOverwritesNothingAtTheStandby)
   EXPECT_EQ(simulator::first_shard_of(rig, "west-0").journaled_bytes(), held);
 }
 
+// The local copy misses its owner's start, and gets that run from a stand-in.
+// a-local-copy-stores-each-run-first
+TEST(HandoverInAnOutage, NorDoesOneThatMissedItsOwnersLastStart) {
+  Outage rig({.east_nodes = 4, .shards = 1, .source_copies = 2});
+  ASSERT_OK(rig.start());
+  ASSERT_OK(rig.catch_up());
+  const std::string heir = rig.prospect().node();
+  const auto etcd = rig.etcd().snapshot();
+  std::map<std::string, fake::Disk::Snapshot> disks;
+  for (const std::string& node : rig.config().nodes_of("east")) {
+    disks.emplace(node, rig.machine(node).disk().snapshot());
+  }
+  auto passes = [&](Nanos time) { rig.world().run_until([] { return false; }, time); };
+  auto write = [&](char byte) {
+    const auto volume = rig.hosts().node("east-0")->open("s0.data").value();
+    volume->write(0, Bytes(32 * kKiB, byte), true, [](const Status&) {});
+    passes(1s);
+  };
+  rig.traffic().client("east", "s0").stay_away();
+  write('l');
+  rig.network().partition("east", "west");
+  simulator::cut_power(rig, "east");
+  rig.etcd().roll_back(etcd);
+  for (const auto& [node, disk] : disks) rig.hosts().restore(node, disk);
+  rig.hosts().start_the_dead();
+  passes(2s);
+  std::ignore = rig.confirm("east", true);
+  ASSERT_TRUE(rig.world().run_until([&] { return rig.serves("east-0"); }, 30s));
+  for (int count = 0; count < 8; ++count) write('x');
+  rig.network().partition("east-0", heir);
+  rig.hosts().start("east-0");
+  ASSERT_TRUE(rig.world().run_until([&] { return rig.serves("east-0"); }, 30s));
+  write('y');
+  rig.machine("east-0").kill();
+  ASSERT_TRUE(rig.world().run_until([&] { return rig.serves(heir); }, 30s));
+  const std::uint64_t held = simulator::first_shard_of(rig, "west-0").journaled_bytes();
+  rig.network().heal_all();
+  passes(10s);
+  EXPECT_FALSE(rig.serves(heir));
+  EXPECT_EQ(simulator::first_shard_of(rig, "west-0").journaled_bytes(), held);
+}
+
 TEST(HandoverInAnOutage, MovesThereAndBack) {
   Outage rig;
   ASSERT_OK(rig.start({}));

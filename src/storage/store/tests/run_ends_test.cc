@@ -33,5 +33,18 @@ TEST(RunEnds, SayNothingOfWhatAGraftTookUnchecked) {
   EXPECT_TRUE(rules_out(run_ends_of(superblock, Lsn{250}), {9, Lsn{151}}));
 }
 
+TEST(RunEnds, ANextRunEndsTheLastAtItsPlaceAndKeepsTheEarlierOnes) {
+  const std::vector<Position> known{{5, Lsn{300}}, {3, Lsn{100}}, {0, Lsn{0}}};
+  const auto ends = with_next_run(known, {5, Lsn{400}}, {7, Lsn{500}});
+  EXPECT_TRUE(lead_up_to(ends, {7, Lsn{900}}));
+  EXPECT_FALSE(rules_out(ends, {5, Lsn{400}}));
+  EXPECT_TRUE(rules_out(ends, {5, Lsn{401}}));
+  EXPECT_TRUE(rules_out(ends, {5, Lsn{100}}));
+  EXPECT_EQ(with_next_run(ends, {5, Lsn{400}}, {7, Lsn{600}}).size(), ends.size());
+  const auto anew = with_next_run({}, {5, Lsn{400}}, {7, Lsn{500}});
+  EXPECT_TRUE(rules_out(anew, {5, Lsn{401}}));
+  EXPECT_FALSE(rules_out(anew, {3, Lsn{100}}));
+}
+
 }  // namespace
 }  // namespace tidemark::store
