@@ -176,6 +176,7 @@ void Promoting::note_place() {
   restore::proto::Promoted& place = *state().mutable_promoted();
   place.set_epoch(epoch().number());
   place.set_lsn(is_a_cut(held_) ? promoted().source_position().lsn() : 0);
+  place.set_incarnation(is_a_cut(held_) ? promoted().source_position().incarnation() : 0);
   place.set_is_of_a_tail(promoted().source_position().hash() == 0);
 }
 

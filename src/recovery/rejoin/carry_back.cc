@@ -4,12 +4,14 @@
 #include <deque>
 #include <ranges>
 
+#include "base/rules.h"
 #include "config/quantity.h"
 #include "group/placement.h"
 #include "group/withheld.h"
 #include "rejoin/salvage_reader.h"
 #include "restore/pull.h"
 #include "status/added_since.h"
+#include "store/run_ends.h"
 #include "wire/members.h"
 #include "wire/record.h"
 
@@ -208,6 +210,14 @@ Status refuse_damaged(const admin::Desk::Await& await, const config::Config& con
       "disk, or keep the older image with `tidemark attach {}` at {}, and run this again",
       config::format_size(lost_bytes.at(*damaged.begin())), *damaged.begin(),
       status::databases_with(config, {*damaged.begin()}).front(), promoted.site);
+}
+
+// A disk that was put back and has served again may be longer, with other writes.
+bool lacks(const DeposedDisk& disk, const restore::proto::Promoted& place) {
+  return disk.end.lsn() < place.lsn() ||
+         (place.incarnation() != 0 &&
+          store::rules_out(disk.run_ends, {place.incarnation(), Lsn{place.lsn()}}) &&
+          rule_holds("carry-back-only-the-promoted-history"));
 }
 
 struct Source {
@@ -473,7 +483,7 @@ Result<Losses> carry_back(env::Env env, const admin::Desk::Await& await,
           "{3} over it if you want them, and run this again",
           name, deposed.node_of_shard.at(name), promoted.site, deposed.site);
     }
-    if (disk->end.lsn() < reply->standing().promoted().lsn()) {
+    if (lacks(*disk, reply->standing().promoted())) {
       return fail(
           "nothing was carried back: the disk of {0} on {1} is old, since {2} has later writes to "
           "it. Put the right disk back, or keep what {2} has with `tidemark attach`, and run this "

@@ -91,6 +91,7 @@ void Salvage::send(wire::CallerId caller, proto::SalvageReply reply, Bytes body)
   reply.set_id(stream.unanswered.front());
   *reply.mutable_end() = ship::to_wire(store_.position(store_.head()));
   reply.set_is_lost_disk(is_lost_disk_());
+  if (!reply.has_batch()) *reply.mutable_run_ends() = ship::to_wire(store_.run_ends());
   stream.unanswered.pop_front();
   callers_.send(caller, wire::pack(reply, std::move(body)));
   if (!reply.has_batch()) stream.last_word = reply;

@@ -32,7 +32,7 @@ Result<DeposedDisk> ask_about_disk(env::Env env, const admin::Desk::Await& await
   TRY(answer);
   if (!answer->reply.has_end()) return fail("{} runs an older version: upgrade it first", node);
   return DeposedDisk{answer->reply.end(), answer->reply.is_lost_disk(),
-                     answer->reply.is_other_copy()};
+                     answer->reply.is_other_copy(), ship::from_wire(answer->reply.run_ends())};
 }
 
 Status read_salvage(env::Env env, const admin::Desk::Await& await, const std::string& node,

@@ -23,6 +23,7 @@ struct DeposedDisk {
   wire::Position end;          // Of its journal: disks that agree in this have the same writes.
   bool is_lost = false;        // It was judged old or empty.
   bool is_other_copy = false;  // See rejoin/copy_salvage.h.
+  std::vector<store::Position> run_ends;  // See store/run_ends.h. None up to 0.3.0.
 };
 
 // Blocks.
