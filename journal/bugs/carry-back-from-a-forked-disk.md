@@ -15,5 +15,5 @@ The disk is not judged lost, since its own writes were answered and must stay ex
 
 ## A detached shard's older image
 
-The audit also named [this](r04p-blank-copy-of-a-withheld-shard.md). c26d799c had fixed it: the record notes a detached shard's last commit, and a promotion waits for a silent copy
+The audit also named [this](r04p-blank-copy-is-promoted.md). c26d799c had fixed it: the record notes a detached shard's last commit, and a promotion waits for a silent copy
 unless one that answers has that. `awaited_copies_test.cc` shows it.

@@ -15,4 +15,4 @@ cut is later than the promoted one, it sets aside what is overwritten until its 
 
 **Cost.** The shard has no `@stale` export and cannot be attached until that node runs. Disk for what differs. One field in a shard's state.
 
-**Left.** The record does not say which cut last had a detached shard that shares no database. An older image may then be the one that is served, withheld, and the later one is set aside.
+**Later.** The record did not say which cut last had a detached shard that shares no database, so an older image could be the one that was served. Since c26d799c it does.

@@ -78,3 +78,9 @@ None was replayed on its own commit. This is what recurred.
 | N93 | The history was searched for the seeds and their builds. | The two of "no disk holds it" were never recorded, nor was the build on which 313 failed. There is nothing to replay. |
 | N96 | The same | Its seed was not recorded, and it ran with a patch that was never committed. It was listed 13 minutes after 4ada4e79, which ended an abort in the same file in a seed with moves. |
 | N114 | A build of c4ae2163, on which the sweep in the same entry ran. It had a busy machine's lowest priority, got through 12 of 489 steps in 12 minutes, and was given up. | No record says that 1044 and 1054 ran on that commit. 1044 was listed with 93000075, whose cause 95012009 confirmed. Why 1054 never ended is not known. |
+
+## With a narrower oracle
+
+Any harmed standby disk once excused a failed promotion, and "no disk holds it". A disaster is now excused only if some part has no sound copy of the whole image.
+A commit is excused only by a damaged disk, or by one that was swapped within 10 s or has yet to catch up.
+200 seeds from 620000001 `--with disaster swap-standby-disk` then passed. Neither there nor in seeds 1 to 200 did N93 or N96 recur.

@@ -17,8 +17,8 @@ is filled in from that. With over 64 KiB of marks in a volume, nothing changes. 
 
 **Cost.** One field in a shard's state. A volume with more marks must be copied by hand.
 
-**Left.** A shard that was restored since, or promoted by an earlier version, does not know that place; nor does the check catch an old disk that
-has since been written past it. What is replaced is then only set aside.
+**Left.** A shard that was restored since, or promoted by an earlier version, does not know that place. What is replaced is then only set aside.
+An old disk that has since been written past it [is caught now](carry-back-from-a-forked-disk.md).
 
 **Later.** `salvage`, `@stale` and `--image before-rejoin` still went by etcd alone, which may be as old as the disk. A deposed shard now also asks its peers for their
 notes, and the promoted site for that place. It waits 0.3 s for them, and goes on asking. With all of them silent or as old, nobody can tell, as in W29.
