@@ -267,8 +267,10 @@ def test_a_site_rejoins_though_a_new_shards_second_copy_is_dead(lab: Lab, is_wip
     if is_wiped:
         lab.wipe("west-2")
     lab.start("west-2")
-    wait_until(lambda: "is rebuilt from" in lab.tidemark("restore", site="west", check=False).stdout,
-               "a plan that takes the old source's copy", 60)
+
+    def plan() -> str:
+        return lab.tidemark("restore", site="west", check=False).stdout
+    wait_until(lambda: "is rebuilt from" in plan(), "a plan that takes the old source's copy", 60)
     assert file.read_bytes() == mail
     lab.tidemark("restore", site="west", yes=True)
     assert await_volume(lab, "west", "mail.data@stale").pread(len(mail), 0) == mail

@@ -55,8 +55,8 @@ Status prepare(Session& session, const status::SiteStatus& status, bool yes, std
   }
   if (!given_up.empty()) {
     fmt::print(
-        "These databases wait for a silent node, and are not carried back: {}. An image that {} has "
-        "of them replaces what {} has, which is set aside, once their shards serve.\n",
+        "These databases wait for a silent node, and are not carried back: {}. An image that {} "
+        "has of them replaces what {} has, which is set aside, once their shards serve.\n",
         fmt::join(given_up, ", "), source, status.site);
   }
   std::fflush(stdout);
