@@ -190,6 +190,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N147: the manual's restore of a backup exited 0 with a mix](bugs/backup-restores-a-mix.md)
 - [The backup's timer failed after a switchover, and skipped a night each spring](bugs/backups-timer.md)
 - [A faulty standby could abort a source node](bugs/bad-ack-aborted-the-source.md)
+- [A node that returned with nothing overwrote the old source's copy (U10)](bugs/blank-shard-replaces-the-old-source.md)
 - [A new standby copy that restarted had a wrong whole image (N284)](bugs/borrowed-cut-after-a-restart.md)
 - [With both promoted copies lost, a restore blanked what the deposed site still had](bugs/both-promoted-copies-lost.md)
 - [Three seconds of a full disk ended the oldest snapshot](bugs/briefly-full-disk-ends-a-snapshot.md)
@@ -198,6 +199,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A deposed site was asked for what it never had (C5, C6, C7)](bugs/c05-group-changed-while-deposed.md)
 - [A source node died of a use after free when it dropped a mirror (N281, probably N206)](bugs/callback-outlives-a-lane.md)
 - [Under a cap, two writes stop the recovery point (N75)](bugs/cap-starves-a-quiet-shard.md)
+- [An old disk that had served again was carried back (U12)](bugs/carry-back-from-a-forked-disk.md)
 - [`rejoin` did not find a shard that serves outside the cuts (K71)](bugs/carry-back-misses-an-outsider.md)
 - [`attach` called a carry-back of 0.2.0 "half rolled back" (N107)](bugs/carry-back-of-0.2.0-called-a-rollback.md)
 - [A rejoin overwrote a rollback once the disk had been restored (N336)](bugs/carry-back-over-a-rollback.md)
@@ -285,6 +287,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [`status` promised handovers that a lost host did not get (N21, N98)](bugs/handover-promised-before-mirrors.md)
 - [After a handover at a promoted site, split databases stayed down](bugs/heir-asks-anew-at-each-commit.md)
 - [N157: an heir that was still applying trims never served](bugs/heir-hangs-after-many-trims.md)
+- [An heir that had missed its owner's last start overwrote the standby (U15)](bugs/heir-misses-its-owners-last-run.md)
 - [N225: a promoted site showed a lag though the other site had nothing](bugs/heir-shows-its-own-cut.md)
 - [A superseded owner's disk passed as the last one (N334)](bugs/heir-that-nobody-heard-of.md)
 - [An heir served nothing until its volumes had taken its whole journal](bugs/heir-waited-for-its-volumes.md)
