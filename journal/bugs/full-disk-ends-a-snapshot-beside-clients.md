@@ -11,6 +11,9 @@ With a locked one, it no longer offers a deletion that may not be enough as a su
 
 **A second route.** A promotion that went back, and had no room to save what it replaced, ended every snapshot or the regained ones. It now waits for the room. This has no test.
 
+**Deleting.** On a disk that another program had filled, `snapshot delete` ended the snapshot and then failed, since the list was stored before anything was freed.
+The command now asks again for 10 s (`Deletion.WorksOnDisksThatAnotherProgramHasFilled`). It still fails if the snapshot frees less than the node must leave free.
+
 **Cost.** Writes wait once less than two journals are free, and one more for each further shard with such a snapshot. If it is locked, only space helps.
 
 **What remains (U2).** If the source has folded its backlog during the wait, a deletion may free less than the standby needs to stage that. `status` then says how much to add.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <ranges>
+#include <system_error>
 
 #include "base/rules.h"
 #include "config/quantity.h"
@@ -20,9 +21,16 @@ constexpr Nanos kDiskPatience = 1min;
 constexpr Nanos kDiskGrace = 10s;  // For a shard's other copy, which can catch up by itself.
 constexpr Nanos kTimeToRepeat = 1h;
 constexpr Nanos kRetryPause = 100ms;
+constexpr Nanos kPauseForRoom = 500ms;
+constexpr int kMostWaitsForRoom = 20;
 constexpr int kMostAttempts = 12;
 constexpr int kAttemptsForEveryCopy = 5;
 constexpr std::uint64_t kMostCutsBehind = 40;  // A copy that is further back is not waited for.
+
+// A refusal has no code.
+bool has_no_room(const Result<history::Answer>& answer) {
+  return !answer && answer.error().message.contains(std::generic_category().message(ENOSPC));
+}
 
 // Only an owner knows: a local copy may still have the last image from before the rejoin.
 bool feeds_second_copies(const history::Answers& answers) {
@@ -397,7 +405,7 @@ void SiteSnapshots::remove(const std::string& name, bool keeps_changes,
       std::ranges::copy(*left, std::back_inserter(before.problems));
       done(before);
     };
-    delete_ids(ids, keeps_changes, std::move(on_deleted));
+    delete_ids(ids, keeps_changes, std::move(on_deleted), kMostWaitsForRoom);
   });
 }
 
@@ -421,13 +429,20 @@ bool SiteSnapshots::learns_later(const history::Line* line, const history::Lines
 }
 
 void SiteSnapshots::delete_ids(const std::vector<std::uint64_t>& ids, bool keeps_changes,
-                               Callback<Result<Problems>> done) {
+                               Callback<Result<Problems>> done, int waits_for_room) {
   const history::Lines lines = those_that_agreed(lines_.all(), states_);
   if (ids.empty() || lines.empty()) return done({});
   history::proto::Request request;
   request.mutable_delete_snapshots()->mutable_ids()->Assign(ids.begin(), ids.end());
   request.mutable_delete_snapshots()->set_keeps_changes(keeps_changes);
   auto on_deleted = [=, this, done = std::move(done)](const history::Answers& answers) mutable {
+    // A full disk has room to store the deletion only once that has freed some.
+    if (waits_for_room > 0 && std::ranges::any_of(answers, has_no_room)) {
+      room_timer_ = env_.loop.timer([=, this, done = std::move(done)]() mutable {
+        delete_ids(ids, keeps_changes, std::move(done), waits_for_room - 1);
+      });
+      return room_timer_->set(kPauseForRoom);
+    }
     const history::Lines obeyed = those_that_agreed(lines, answers);
     Problems problems;
     for (std::size_t i = 0; i < lines.size(); ++i) {

@@ -56,7 +56,7 @@ class SiteSnapshots {
   history::Lines those_that_agreed(const history::Lines& lines, const history::Answers& answers);
   using Problems = std::vector<std::string>;
   void delete_ids(const std::vector<std::uint64_t>& ids, bool keeps_changes,
-                  Callback<Result<Problems>> done);
+                  Callback<Result<Problems>> done, int waits_for_room = 0);
   bool learns_later(const history::Line* line, const history::Lines& obeyed,
                     const history::proto::DeleteSnapshots& order);
   Result<history::Answer>& state_of(const history::Line* line);
@@ -79,6 +79,7 @@ class SiteSnapshots {
   int attempts_ = 0;
   std::optional<CommittedCut> etcd_read_;
   std::unique_ptr<env::Timer> retry_timer_;
+  std::unique_ptr<env::Timer> room_timer_;
   Callback<Result<history::SnapshotStatus>> on_created_;
 };
 
