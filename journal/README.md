@@ -23,6 +23,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Serving on cores of its own](decisions/cores-apart.md)
 - [Many nodes on one machine](decisions/crowd.md)
 - [Which exchanges bound the leader's clock](decisions/cut.md)
+- [Cuts in the tails](decisions/cuts-in-tails.md)
 - [Durable answers, and the journal that makes them cheap](decisions/durable-answers.md)
 - [Failing over between etcd members](decisions/etcd-client.md)
 - [A key is evidence only if most of etcd has run without a break since it was written](decisions/etcd-continuity.md)

@@ -67,6 +67,8 @@ class Guard {
   // Call at once if the key is this seal instead, all of which the disk holds durably.
   void begin_under(const env::Entry& seal);
 
+  void set_cuts(const ship::CutList& cuts) { neighbours_.set_cuts(cuts); }
+
   Lsn answerable() const { return answerable_; }
   // Whether it is sure that no other node has answered for the shard by now, and, whatever its
   // clocks have done, when `round` began. If it is not, on_answerable follows once it is.

@@ -25,10 +25,10 @@ StandIn::StandIn(env::Env env, cut::Cuts& cuts, bandwidth::Client& pacing, const
           env, cuts, {shard.terms.shard, seal, shard.peers},
           {[this](const std::vector<cut::CompleteCut>& checked) { to_standby_.add_cuts(checked); },
            std::move(on_end)}),
-      to_standby_(
-          env, shard.terms, seal.shard_key,
-          {"the standby", shard.standby_nodes, shard.peers, has_rejoined_ ? &pacing : nullptr},
-          [this](std::uint64_t number) { watch_.raise_number(number); }) {
+      to_standby_(env, shard.terms, seal.shard_key,
+                  {"the standby", shard.standby_nodes, shard.peers,
+                   has_rejoined_ ? &pacing : nullptr, true},
+                  [this](std::uint64_t number) { watch_.raise_number(number); }) {
   if (shard.local_copy.empty() || !has_rejoined_ ||
       !rule_holds("bring-the-local-copy-to-the-seal")) {
     return;

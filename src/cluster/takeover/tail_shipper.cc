@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::uint64_t kMaxBytesInFlight = 8 * kMiB;
 constexpr std::uint64_t kMaxBatchesInFlight = 512;
+constexpr Nanos kPatienceWithTails = 500ms;  // Then it does without the cuts of a silent one.
 constexpr int kMaxPieces = 4096;
 // The standby sees only whole batches. If one takes 5 s to cross, it leaves the shard behind.
 constexpr std::uint64_t kBatchOverTheLinkBytes = 32 * kKiB;
@@ -31,6 +32,8 @@ TailShipper::TailShipper(env::Env env, const ship::Terms& terms, mirror::ShardKe
       terms_(with_mandate(terms, seal_)),
       name_(std::move(route.name)),
       on_number_(std::move(on_number)),
+      takes_cuts_(route.takes_cuts && rule_holds("ship-a-tail-with-its-cuts")),
+      cuts_timer_(env.loop.timer([this] { pump(); })),
       pacing_(route.pacing),
       line_(env, terms_,
             {[this] { copy_clock_ = {}; },
@@ -48,6 +51,32 @@ TailShipper::TailShipper(env::Env env, const ship::Terms& terms, mirror::ShardKe
   }
   line_.set_carriers(std::move(route.carriers));
   line_.aim_at(std::move(route.nodes));
+  if (!takes_cuts_) return;
+  collect();
+  cuts_timer_->set(kPatienceWithTails);
+}
+
+void TailShipper::collect() {
+  auto on_change = [this] {
+    if (takes_cuts_) collector_->add_cuts(seal_, owners_cuts_);
+    pump();
+  };
+  collector_ = std::make_unique<mirror::Collector>(
+      env_, seal_, terms_.volumes,
+      mirror::Collector::Events{on_change, std::bind_front(&TailShipper::on_records, this)});
+}
+
+// A later cut would void the owner's on every shard, also if the copy has all records already.
+bool TailShipper::awaits_owners_cuts() const {
+  return cuts_timer_->is_set() && !collector_->has_all_answers();
+}
+
+// The owner may have left content in the copy that is newer than its position.
+const cut::CompleteCut* TailShipper::next_cut() const {
+  const Lsn newest{rule_holds("no-tails-cut-under-newer-content") ? sent_->newest().lsn() : 0};
+  const auto* owners = owners_cuts_.first_from(std::max(position(), newest), sent_->next_cut());
+  return owners != nullptr || position() < end() ? owners
+                                                 : cuts_.first_from(end(), sent_->next_cut());
 }
 
 void TailShipper::aim_at(std::vector<std::string> nodes) {
@@ -104,24 +133,23 @@ void TailShipper::on_message(const ship::proto::ToSource& message) {
 }
 
 void TailShipper::pump() {
-  if (!sent_ || last_ack_->is_full()) return;
+  if (!sent_ || last_ack_->is_full() || awaits_owners_cuts()) return;
   auto has_room = [this] {
     const ship::proto::Progress& held = last_ack_->durable();
     return sent_->batches() - held.batches() < kMaxBatchesInFlight &&
            bytes_in_flight() < kMaxBytesInFlight;
   };
-  if (position() < end() && has_room() &&
-      (!is_capped() || allowance_->may_send(bytes_in_flight()))) {
-    fetch();
-  }
-  while (position() == end() && has_room()) {
-    const cut::CompleteCut* cut = cuts_.first_from(end(), sent_->next_cut());
-    if (cut == nullptr) return;
+  for (const cut::CompleteCut* cut = next_cut();
+       cut != nullptr && cut->lsn == position() && has_room(); cut = next_cut()) {
     sent_->set_next_cut(cut->cut.number + 1);
     ship::proto::ToStandby message;
     *message.mutable_batch()->mutable_after()->mutable_cut() =
         ship::dated(*cut, env_.clock, copy_clock_);
     send(message, {});
+  }
+  if (position() < end() && has_room() &&
+      (!is_capped() || allowance_->may_send(bytes_in_flight()))) {
+    fetch();
   }
 }
 
@@ -135,16 +163,11 @@ bandwidth::Demand TailShipper::demand() const {
 }
 
 void TailShipper::fetch() {
-  if (!collector_) {
-    auto on_change = [this] { pump(); };
-    auto on_records = [this](const std::vector<mirror::Record>& records) {
-      if (sent_ && records.front().begin == position()) send_records(records);
-      pump();
-    };
-    collector_ = std::make_unique<mirror::Collector>(
-        env_, seal_, terms_.volumes, mirror::Collector::Events{on_change, on_records});
-    trail_ =
-        std::make_unique<mirror::Trail>(env_, seal_.trail(), terms_.volumes, on_change, on_records);
+  if (!collector_) collect();
+  if (!trail_) {
+    trail_ = std::make_unique<mirror::Trail>(
+        env_, seal_.trail(), terms_.volumes, [this] { pump(); },
+        std::bind_front(&TailShipper::on_records, this));
   }
   if (collector_->fetch(position()) || trail_->fetch(position())) return obstacle_.clear();
   obstacle_ = trail_->problem(position());
@@ -155,12 +178,22 @@ void TailShipper::fetch() {
     ship::advance(*sent_, {mirror::incarnation_at(seal_, end()), end()});
 }
 
+void TailShipper::on_records(const std::vector<mirror::Record>& records) {
+  if (sent_ && records.front().begin == position()) send_records(records);
+  pump();
+}
+
+// As far as the next cut. The rest is fetched again.
 void TailShipper::send_records(const std::vector<mirror::Record>& records) {
+  const cut::CompleteCut* cut = next_cut();
+  const Lsn until = cut != nullptr ? cut->lsn : end();
+  if (until == position()) return;
+  if (cut != nullptr) sent_->set_next_cut(cut->cut.number);  // The link is shared oldest first.
   ship::proto::ToStandby message;
   Bytes data;
   const std::uint64_t most = pacing_ != nullptr ? kBatchOverTheLinkBytes : ship::kMaxBatchBytes;
   for (const mirror::Record& record : records) {
-    if (record.end > end()) break;
+    if (record.end > end() || record.begin >= until) break;
     const std::uint64_t run = mirror::incarnation_at(seal_, record.end);
     const bool ends_a_run = message.has_batch() && run != sent_->exact().incarnation();
     if (ends_a_run || (!data.empty() && data.size() + record.payload.size() > most) ||

@@ -1,7 +1,9 @@
 // Brings one complete copy of a sealed shard up to the seal, from the neighbours' tails, and from
-// then on sends it the cuts that it is given.
+// then on sends it the cuts that it is given. On the way it names the owner's cuts that the tails
+// have, so that a backlog is still committed cycle by cycle.
 //
-// Invariant: a batch names a cut only if the copy's content after it is exactly the seal.
+// Invariant: a batch names a cut only if the copy's content after it is exactly that cut: the seal,
+// or the position that the owner gave it.
 #pragma once
 
 #include "bandwidth/client.h"
@@ -19,6 +21,7 @@ class TailShipper {
     std::vector<std::string> nodes;  // It takes the best of these.
     std::vector<std::string> carriers;
     bandwidth::Client* pacing = nullptr;  // If it crosses the link. It outlives the tail shipper.
+    bool takes_cuts = false;
   };
 
   // `on_number` gets a number that later cuts must exceed.
@@ -38,6 +41,9 @@ class TailShipper {
  private:
   void on_message(const ship::proto::ToSource& message);
   Status check_copy(const ship::proto::Progress& held) const;
+  void collect();
+  bool awaits_owners_cuts() const;
+  const cut::CompleteCut* next_cut() const;
   void pump();
   bandwidth::Demand demand() const;
   bool is_capped() const { return pacing_ != nullptr && pacing_->cap() != 0; }
@@ -45,6 +51,7 @@ class TailShipper {
     return position() - Lsn{last_ack_->durable().exact().lsn()};
   }
   void fetch();
+  void on_records(const std::vector<mirror::Record>& records);
   void send_records(const std::vector<mirror::Record>& records);
   void send(ship::proto::ToStandby& message, Bytes data);
   Lsn position() const { return Lsn{sent_->exact().lsn()}; }
@@ -55,7 +62,10 @@ class TailShipper {
   ship::Terms terms_;
   std::string name_;
   Callback<std::uint64_t> on_number_;
-  ship::CutList cuts_;
+  bool takes_cuts_;
+  ship::CutList owners_cuts_;
+  ship::CutList cuts_;                      // At the seal, and later than those.
+  std::unique_ptr<env::Timer> cuts_timer_;  // Set while it waits for all tails to tell theirs.
   std::unique_ptr<mirror::Collector> collector_;
   std::unique_ptr<mirror::Trail> trail_;
   ship::PeerClock copy_clock_;

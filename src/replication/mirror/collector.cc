@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "mirror/tail_cuts.h"
 #include "wire/pack.h"
 
 namespace tidemark::mirror {
@@ -110,6 +111,12 @@ Lsn Collector::end_from(Lsn from) const {
     if (holds(neighbour.fenced, from)) return end_from(Lsn{neighbour.fenced->end()});
   }
   return from;
+}
+
+void Collector::add_cuts(const ShardKey& seal, ship::CutList& cuts) const {
+  for (const Neighbour& neighbour : neighbours_) {
+    if (neighbour.fenced) take_cuts(neighbour.fenced->cuts(), seal, cuts);
+  }
 }
 
 std::string Collector::problem() const {

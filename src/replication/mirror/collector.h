@@ -7,6 +7,7 @@
 #include "env/dialer.h"
 #include "mirror/run.h"
 #include "mirror/shard_key.h"
+#include "ship/cut_list.h"
 
 namespace tidemark::mirror {
 
@@ -31,6 +32,7 @@ class Collector {
   Lsn durable() const { return furthest(&proto::Tail::durable); }
   std::optional<Lsn> begin() const;  // The earliest.
   Lsn end_from(Lsn from) const;      // How far they hold every record from there on.
+  void add_cuts(const ShardKey& seal, ship::CutList& cuts) const;  // As take_cuts() does.
   // Which neighbour is missing, and why. Empty if none is.
   std::string problem() const;
 

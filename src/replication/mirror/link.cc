@@ -1,5 +1,6 @@
 #include "mirror/link.h"
 
+#include "mirror/tail_cuts.h"
 #include "wire/pack.h"
 
 namespace tidemark::mirror {
@@ -37,11 +38,12 @@ ByteView RunSource::head_of(const Run* run) {
   return head_;
 }
 
-env::Message RunSource::ping() const {
+env::Message RunSource::ping(std::uint64_t& next_cut) const {
   proto::ToKeeper request;
   request.set_ping(true);
   request.set_trim(std::to_underlying(trim_));
   request.set_durable(std::to_underlying(store_.durable()));
+  if (cuts_ != nullptr) next_cut = tell_cuts(*cuts_, store_, next_cut, request);
   return wire::pack(request);
 }
 
@@ -174,7 +176,7 @@ void Link::ping() {
   awaits_pong_ = true;
   pinged_at_ = env_.clock.boot();
   pinged_after_ = sent_.value_or(Lsn{});
-  lane_->channel().send(source_.ping());
+  lane_->channel().send(source_.ping(next_cut_));
 }
 
 void Link::report(const Status& outcome) {

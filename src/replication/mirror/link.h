@@ -11,6 +11,7 @@
 #include "mirror/lane_format.h"
 #include "mirror/run.h"
 #include "mirror/shard_key.h"
+#include "ship/cut_list.h"
 #include "store/store.h"
 
 namespace tidemark::mirror {
@@ -21,17 +22,20 @@ class RunSource {
   RunSource(store::Store& store, Bytes secret) : store_(store), reader_(store, std::move(secret)) {}
   const store::Store& store() const { return store_; }
   RunReader& reader() { return reader_; }
+  void set_cuts(const ship::CutList& cuts) { cuts_ = &cuts; }  // They outlive this.
   void set_trim(Lsn trim) { trim_ = trim; }
   Round begin_round() { return round_ = Round{std::to_underlying(round_) + 1}; }
   Round round() const { return round_; }
   bool has_records_from(Lsn lsn) const;                        // And will for a while yet.
   Result<Run> run_from(Lsn lsn) { return reader_.read(lsn); }  // It lasts until the next call.
   ByteView head_of(const Run* run);  // Of a frame with that run, or with none. The same.
-  env::Message ping() const;
+  // With the anchors numbered `next_cut` or more, which it moves past them.
+  env::Message ping(std::uint64_t& next_cut) const;
 
  private:
   store::Store& store_;
   RunReader reader_;
+  const ship::CutList* cuts_ = nullptr;
   Lsn trim_{};
   Round round_{};
   Bytes head_;
@@ -119,6 +123,7 @@ class Link {
   Nanos pinged_at_{};  // By Clock::boot().
   Nanos leased_until_ = Nanos::min();
   Lsn pinged_after_{};
+  std::uint64_t next_cut_ = 0;  // The neighbour has been told the anchors below this.
   Round asked_for_{};
   Round asked_alone_for_{};  // By a frame with no run.
   Round vouched_for_{};

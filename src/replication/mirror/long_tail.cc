@@ -237,6 +237,12 @@ proto::Tail LongTail::summary() const {
   return summary;
 }
 
+proto::Tail LongTail::summary_with_cuts() const {
+  proto::Tail all = summary();
+  *all.mutable_cuts() = newest_->cuts();
+  return all;
+}
+
 // Nobody gets the beginning of a write that the tail does not have whole.
 proto::Tail LongTail::part_of(const Tail& piece, Lsn from, std::uint64_t max_bytes) const {
   proto::Tail part = piece.part(from, max_bytes);

@@ -46,6 +46,7 @@ class LongTail {
   // Starts to move about `bytes` to a file, if it has that many.
   void put_away(std::uint64_t bytes);
   void fence_under(const proto::ShardKey& key) { newest_->fence_under(key); }  // Before save().
+  void note_cuts(const proto::ToKeeper& ping) { keep_cuts(ping, newest_->cuts()); }  // The same.
   void check_space();
   // Starts to sync the pieces that have been written. `syncer` outlives this, and is not the worker
   // that writes them: a slow sync would keep the next pieces in memory.
@@ -62,6 +63,7 @@ class LongTail {
   bool awaits_disk() const { return has_pieces() && pieces_.back().unwritten; }
   const Status& disk_problem() const { return disk_problem_; }  // It should then be given up.
   proto::Tail summary() const;
+  proto::Tail summary_with_cuts() const;
   // As Tail::part(). `done` may run before the call returns.
   void fetch(Lsn from, std::uint64_t max_bytes, Callback<Result<proto::Tail>> done);
 

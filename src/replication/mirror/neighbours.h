@@ -27,6 +27,8 @@ class Neighbours {
   ~Neighbours();
 
   void set_options(Options options) { options_ = std::move(options); }
+  // The neighbours are told the anchors among these, which outlive this.
+  void set_cuts(const ship::CutList& cuts) { source_.set_cuts(cuts); }
   // Why the config or the size of the site rules mirrors out. Empty if they do not.
   std::string obstacle() const;
   // Opens and closes links. New tails begin at `begin`; with none, no link is wanted. Links in

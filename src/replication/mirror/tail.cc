@@ -96,7 +96,11 @@ proto::Tail Tail::part(Lsn from, std::uint64_t max_bytes) const {
   return part;
 }
 
-Bytes Tail::encode() const { return with_checksum(part(Lsn{}, UINT64_MAX).SerializeAsString()); }
+Bytes Tail::encode() const {
+  proto::Tail whole = part(Lsn{}, UINT64_MAX);
+  *whole.mutable_cuts() = cuts_;
+  return with_checksum(whole.SerializeAsString());
+}
 
 Result<Tail> Tail::decode(ByteView file) {
   const auto content = without_checksum(file);
@@ -112,6 +116,7 @@ Result<Tail> Tail::decode(ByteView file) {
   Tail tail(stored.shard(), stored.id());
   for (const proto::Run& run : stored.runs()) TRY(tail.append(view_of(run)));
   stored.clear_runs();
+  tail.cuts_.Swap(stored.mutable_cuts());
   tail.summary_ = stored;
   return tail;
 }

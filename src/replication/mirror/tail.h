@@ -8,6 +8,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "mirror/run.h"
+#include "mirror/tail_cuts.h"
 
 namespace tidemark::mirror {
 
@@ -25,6 +26,8 @@ class Tail {
   Tail split_off(std::uint64_t bytes);
 
   void fence_under(const proto::ShardKey& key) { *summary_.mutable_fenced_under() = key; }
+
+  TailCuts& cuts() { return cuts_; }  // No other member function touches them but encode().
 
   const std::string& shard() const { return summary_.shard(); }
   std::uint64_t id() const { return summary_.id(); }
@@ -50,7 +53,8 @@ class Tail {
   void push(Held run);
   Held pop();
 
-  proto::Tail summary_;  // Without runs.
+  proto::Tail summary_;  // Without runs or cuts.
+  TailCuts cuts_;
   boost::circular_buffer<Held> runs_;
   Block block_;
   std::span<char> room_;  // The rest of it.

@@ -286,6 +286,7 @@ Status TailKeeper::answer_ping(Kept& kept, const proto::ToKeeper& ping) {
     env_.loop.post(lifetime_.guard([this] { events_.on_orphans(); }));
   }
   TRY(kept.tail->extend(nullptr, Lsn{ping.trim()}, Lsn{ping.durable()}));
+  kept.tail->note_cuts(ping);
   look_after(kept, true);
   return {};
 }
@@ -364,7 +365,7 @@ void TailKeeper::fence(wire::CallerId caller, const proto::Tail& order) {
   }
   Kept& kept = found->second;
   tail_of_[caller] = id;
-  if (kept.place == Kept::kSaved) return send_part(caller, kept.tail->summary());
+  if (kept.place == Kept::kSaved) return send_part(caller, kept.tail->summary_with_cuts());
   kept.fencers.push_back(caller);
   if (std::exchange(kept.place, Kept::kSaving) == Kept::kSaving) return;
   kept.tail->fence_under(order.fenced_under());
@@ -377,7 +378,7 @@ void TailKeeper::on_saved(std::uint64_t id, const Status& saved) {
   Kept& kept = found->second;
   kept.place = saved ? Kept::kSaved : Kept::kInMemory;
   for (const wire::CallerId caller : std::exchange(kept.fencers, {})) {
-    saved ? send_part(caller, kept.tail->summary()) : refuse(caller, saved.error());
+    saved ? send_part(caller, kept.tail->summary_with_cuts()) : refuse(caller, saved.error());
   }
 }
 

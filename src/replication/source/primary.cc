@@ -204,6 +204,7 @@ void Primary::on_home() {
           [this] { return site_->station().has_word_for_etcd(); },
           [this](const wire::Epoch& later) { events_.on_higher_epoch(later); },
           [this] { return gate_.answerable(); }, [this] { events_.on_claimed(); }});
+  guard_->set_cuts(outbox_->cuts());
   if (const auto seal = start_check_->standing_seal()) guard_->begin_under(*seal);
 }
 

@@ -1,0 +1,101 @@
+# Cuts in the tails
+
+## The problem
+
+A backlog is committed cycle by cycle only if every shard can stop at the same cuts. Only a shard's owner knew where those fell, in its `CutList` and its spool. When its host was lost,
+the stand-in named cuts only at the seal, and the heir began with one cycle by reference. The first cut that this shard offered was then a present one. The standby's floor rose to it, which voided
+every other shard's earlier cuts.
+
+| Seen by the testers | |
+|---|---|
+| On 72 machines | Each lost host doubled the lag. After the third, nothing was committed again. |
+| On one machine | No commit until the whole backlog had crossed. A standby with no room to stage all of it stood still for good, though the same burst drained with no fault. |
+
+What must hold: a lost host adds at most 10 s to the longest time with no commit, 15 s to the lag's peak, and one journal to each standby copy's disk.
+
+Two things are missing, and they are separate. Whoever ships for the lost host must know **where** the cuts fall. It must also have the **content** at each. The tails have that content, since they are the journal's records.
+The heir's volumes have only the last.
+
+## Options
+
+### How the cuts outlast their owner
+
+| Option | For | Against |
+|---|---|---|
+| **With the pings, beside the tail (chosen)** | No version changes. A new tail gets the whole list in one message. A stand-in has all of it before it sends a record. | The last second of cuts may be lost, which joins two cycles. |
+| As notes in the journal | They would travel, be copied and be saved with the records, even by a neighbour of 0.3.0. | A cut is decided up to 5.5 s after its position, so a stand-in would have to read ahead. An idle shard would write. 0.3.0 parses every note that is not empty as a `Progress`, when that disk becomes a standby. |
+| In the lane's frames | No later than the records | A new version of the lane, on the path of every write |
+| At the standby, sent ahead of the data | No neighbour is involved. | Nothing arrives while the link is down, which is when backlogs grow. |
+| In etcd | | Sixty shards would each write every 0.8 s. |
+
+Only anchors are kept, as in the spool: the other shards of a backlog offer no other cuts.
+
+### How the heir gets the content
+
+| Option | For | Against |
+|---|---|---|
+| **The old tails stand in front of the heir's spool (chosen)** | The heir ships as any owner: compressed, paced, and with no new message to the standby. The chain already treats the spool as something that may vanish, so to lose the tails costs only their cuts. | The neighbours keep the tails for longer. |
+| The stand-in goes on after the handover, and the heir waits for it | `TailShipper` exists. | Two senders share one stream, under two secrets. The standby could not be told of the heir, or of its volumes, for as long as the backlog lasts. |
+| The heir copies the tail into its spool before it serves | No later need of the neighbours | The handover would take as long as the backlog is large. |
+| The local copy keeps a spool all along | It outlasts both neighbours. | Each write of a backlog goes to that disk a third time. |
+| The handover waits until the stand-in has shipped all | Nothing to build | Databases are down for as long as the lag. |
+
+## Why such a cut is the owner's own
+
+P1 needs each shard's content at a committed cut to be its journal up to the position that its own gate gave that cut.
+
+1. **Nobody else places it.** The owner tells only cuts that its gate has completed, with the name and position that its own sender would use. A neighbour stores them, and a stand-in only repeats them.
+2. **Every seal includes it.** A cut's position is at most `answerable()`, and a seal is at least that.
+3. **The position is of this history.** It travels with its incarnation, and an incarnation never forks. A cut counts only if that is the incarnation which the seal ends, and the key's own list of runs agrees.
+   So a position that a power cut or a restore gave to other records cannot pass. The standby checks the same against the mandate.
+4. **The content is exact.** A batch names the cut only when the copy's position equals it, and no content there is newer (`newest`). The standby works the position out itself, from the vouchers.
+5. **It needs no look at the key.** `SealWatch` checks the seal around each cut that a stand-in places, since the owner might be back and answering. The owner's cuts are facts about the past, which no later write changes.
+6. **It is not damaged on the way.** The owner makes a checksum of each, and whoever names it checks that. A neighbour that lies could forge one. So could a stand-in before, which any node can become.
+7. **Numbers do not matter for safety.** A commit goes by a cut's identity. One that is out of order is left out.
+
+| Rule | Without it |
+|---|---|
+| `check-a-tails-cuts` | `DamagedBacklogCuts.AreNotNamed` moves each cut on its way. The oracle then finds a committed cut that holds a write without one that it depends on. |
+| `ship-a-tail-with-its-cuts` | Three scenarios of `BacklogCuts` go 16, 11 and 6.7 s with no commit, where 6 s are allowed. |
+| Only cuts of the sealed run | Nothing noticed, since the standby refuses such a cut too. So it is not marked as a rule. |
+
+The cuts carry no date, since the owner's clock is gone. The lag of a site goes by its other shards. If it has none, the lag is unknown until the backlog has crossed.
+
+## Formats
+
+All are new fields. No version changes.
+
+| Where | Field |
+|---|---|
+| A ping | `cuts`: the anchors that this tail has not been told. `lowest_cut`: earlier ones may go. |
+| A saved tail, and the answer to a fence | `cuts`: at most 4,096, thinned by trailing zero bits as on every shard |
+| Each cut | Its name, an incarnation, an lsn, and an XXH3 of those |
+
+## Peers of 0.3.0
+
+| Of 0.3.0 | What happens |
+|---|---|
+| The owner | It tells no cuts. Its backlog is one cycle, as before. |
+| A neighbour | It ignores them. One newer neighbour is enough for the cuts. It drops a tail once the heir has unsealed, and the heir goes on from the other, or else by reference. |
+| The leader or the heir | It ignores the cuts, as before. |
+| The standby | Nothing changes for it. It always took a stand-in's cut at any position in the mandate's run. |
+| A node that goes back to it | It reads a saved tail, and leaves the cuts alone. |
+
+## What is built
+
+| Part | State |
+|---|---|
+| The owner tells its anchors, the neighbours keep and save them, and a stand-in ships cycle by cycle (`mirror/tail_cuts.h`, `TailShipper`) | In the product. That is all that a group without local copies needs. A stand-in now fences the tails even if the standby has all records, and waits up to 0.5 s for them. |
+| The heir ships the old tails | [A patch](../../experiments/cuts-in-tails/README.md), with its figures. Until it is in, a handover still costs the cuts that the stand-in had not shipped: `KnownBug.AHandoverKeepsTheCutsOfABacklog`. |
+
+## The steps that are left
+
+1. Put the patch in, with the whole suite and a tester. `Outbox::inherit` needs the outbox's limit to be at the seal, and does nothing otherwise.
+2. **Keep the stand-in's own cuts.** Those from the seal to the heir's first are lost with it, so about 7 s of writes are one cycle. At twice the link's rate that is the 10 to 11 s that the patch measured,
+   against 1 s with no fault: right at the limit. The stand-in could tell the fenced tails the anchors that `SealWatch` has passed. A neighbour must first say that it takes them, since one of 0.3.0 hangs up. That would also cover a change of leader.
+3. **Cuts of earlier runs.** If the owner restarted in the backlog, a stand-in ships what came before as one cycle, since its mandate is for the last run. An heir needs no mandate, but reads no trail yet.
+4. **An heir that restarts** loses the old tails. Its key could name them, as a trail does.
+5. **A planned stop or move** names no tails once the standby has all records. An idle host's cuts from an outage are then lost.
+6. **Tails that rest on the local copy** do not reach back to the standby, so that part has no cuts.
+7. A stand-in ships uncompressed, and fetches 256 KiB a round trip. So does the heir's reader. Neither has been measured at full size.
+8. Give the simulator's random runs hosts that are lost in a long backlog, with a bound on the time between commits.
