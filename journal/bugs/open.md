@@ -1,21 +1,24 @@
 # Open bugs, worst first
 
 Tests are in [tests/known_bugs](../../tests/known_bugs/README.md), where CI expects each to fail. A name in CamelCase is a scenario of the simulator,
-and the others are pytest's. Ids with K were known when 0.2.0 was released, and testers found those with N since. The numbers in this folder's file names are older, and unrelated.
+and the others are pytest's. Ids with K were known when 0.2.0 was released, and testers found those with N since. Those with U were known to the documents before they had a row. The numbers in this folder's file names are older, and unrelated.
 "By reading" means that nobody has seen it happen. A bug that the manual calls a limit or an assumption is listed all the same.
 
 ## Lost data and wrong answers
 
 | Id | Bug | Test |
 |---|---|---|
-| N149 | Where clients write, as on a promoted site, [a full disk](full-disk-ends-a-snapshot.md) still ends the oldest named snapshot on that copy, even a locked one, since writes may not wait for it. | None: it is the chosen trade |
-| K26 | Under a plain name, [a dead client's delayed write](../decisions/who-may-write.md) can still land through a proxy, if its successor is behind one too, has only read or has left. The node cannot tell, and `@exclusive` ends it. | None: no fix can exist |
-| K16 | [Another group's folder](shard-of-another-group-is-promoted.md) passes if nobody who answers contradicts it: one from before the upgrade, or a promoted trial's beside an empty etcd. | `test_a_promoted_trials_folder_is_not_taken_beside_an_empty_etcd` |
-| K10 | A site's only machine, or a host that was told `confirm`, [answers unnoted](../decisions/receipts.md), so a reset to a disk snapshot loses its writes. A site's only node can lose 3 s. | None: no fix can exist |
-| N153 | A deposed source can still be [confirmed by a standby that has forgotten](w33-unconfirmed-source.md), through an old disk beside an emptied etcd. | `AnOldDiskAndAnEmptiedEtcdConfirmNoDeposedSource` |
-| N193 | [A handover by `confirm`](holes-beside-the-vote.md) rests on one vote. If the heir then dies and etcd is put back, the other two voters let the old owner serve without the heir's writes. | `AHandoverOnOneVoteOutlastsItsHeirAndABackupOfEtcd` |
+| K26 | Under a plain name, [a dead client's delayed write](../decisions/who-may-write.md) can still land through a proxy, if its successor is behind one too, has only read or has left. `@exclusive` ends it, but as the default it breaks fio, and lets `nbdinfo` stop an engine. | `test_a_delayed_write_does_not_replace_that_of_a_client_that_has_left` |
+| K10, U8, U9 | A site's only machine, or a host that was told `confirm`, [answers unnoted](../decisions/receipts.md), so a reset to a disk snapshot loses its writes. A site's only node can lose 3 s. So can a host that runs the only etcd member, or whose witness loses power, and a replaced host answers while it reaches only a witness that went back. `init` now [refuses such a site](init-gave-a-small-site-one-etcd-member.md) unless its etcd is named. Awaiting etcd's receipt for each answer is left to try. | None yet |
+| N153 | A deposed source can still be [confirmed by a standby that has forgotten](a-standby-that-forgot-confirmed-the-source.md), if its disks and etcd's backup are all from before 0.3.0, a leader of 0.3.0 noted the break, or etcd missed `promote --without-etcd` and never stopped. | None yet |
+| N193 | [An old owner can outvote its heir](an-old-owner-outvoted-its-heir.md) if etcd and a disk are both put back while the handover is being decided. The model found it. | None yet |
 | K18 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) within one cut break the order. No fix can exist. | `test_clock_faults_that_cancel_break_no_order`, whose seeds show it only on some commits |
 | K17 | `restore --yes` and `rollback` [keep other databases' writes](w35-restore-and-dependent-writes.md) that depended on the lost ones. No fix can exist. | `test_a_rollback_keeps_the_order_across_databases` |
+| U10 | A node that returns after `rejoin --without-node` with [an older image](blank-shard-replaces-the-old-source.md) replaces the old source's, which is only set aside. | None yet |
+| N336 | A withheld database that 0.3.0 rolled back has no mark, so [a rejoin overwrites it](carry-back-over-a-rollback.md) once its disk has been restored. | None yet |
+| N279 | A full backup of 0.3.0 that has lost its `checksums` [passes for one of 0.2.1](restore-trusts-a-backup-too-far.md). The restore says that it cannot check it. | None: nothing tells the two apart |
+| U7 | The lag is [understated](freezes-that-went-unseen.md) if a machine is frozen together with all that it compares its clock with, or for under 0.1 s in all. | None yet |
+| U20 | Clocks that drift by over 250 ppm break the order. Damage to both copies of the last write loses it. | None: no fix is known |
 
 ## Suspected loss or wrong data
 
@@ -23,22 +26,30 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | N93, N96 | [Three failures](seeds-from-95000001.md) whose seeds or builds were not recorded, so they cannot be replayed: twice "cut N is committed, but no disk holds it" in a rejoin, and an abort in `store/applier.cc`. | None |
 | N114 | [Two seeds](seeds-from-93000001.md) `--with rollback remove-host add-host` failed: 1044, by reading through the oracle's fault, and 1054, which never ended. Neither was replayed. | None: seeds move with the code |
+| N346 | By reading, a reload that gives up a copy looks neither at [lost blocks](../decisions/one-rule-for-the-past.md) of the copy that stays, nor at an old copy that alone has some of the past. A reload that [joins databases](joined-databases.md) and is run again after a failure only names the silent node. | None yet |
 
 ## False reports
 
 | Id | Bug | Test |
 |---|---|---|
-| K64 | `exports` may give [a refused name](reload-leaves-a-copy-behind.md) just after a lossy restore, if the source's etcd is silent too. It warns of that. | None: it is the chosen trade |
+| K64 | `exports` may give [a refused name](exports-listed-an-ended-name.md) after a lossy restore, if the owner is silent and etcd has been emptied or put back since. | None yet |
+| N321 | With a named key, `doctor` skips etcd and passes. | None yet |
+| N322 | `certs renew` says that it has renewed every certificate, and leaves named keys to expire. | None yet |
+| N323 | One node's wrong clock misdates the log of orders. | None yet |
+| N324 | Once a shard's home has no copy, `status` misreports the home, and `move --home` goes elsewhere. | None yet |
+| N325 | A drill of one database is called lost on every other shard. | None yet |
+| N326 | A change of route passes for a stall. Beside a full standby, the source can say `catching-up` with no problem. | None yet |
+| N327 | Pages of the manual contradict each other, the changelog or the product: on what a passed check covers, on what a reload restarts, and on the disk and descriptors that a node needs. Five procedures mislead. | None yet |
 
 ## Security
 
 | Id | Bug | Test |
 |---|---|---|
-| K31 | [Any node's key](k31-any-nodes-key-writes-etcd.md) can write its site's etcd, even once it is revoked: stall or falsify commits, cause a handover, or cancel a switchover. | `test_a_nodes_key_cannot_delete_its_sites_records` |
-| K30 | [The key of marks](one-file-of-mark-keys.md#what-is-left-of-k30) follows from `ca.crt` in a group that ran format 2, or has a node with no `marks.secret`. Crafted content then makes a write fail. | `test_a_group_that_had_no_secret_takes_any_write` |
-| K32 | A node that has no config yet, or an empty disk, still believes [an unsigned epoch](e01-a-nodes-key-began-an-epoch.md). | None yet |
-| N202 | A [revoked node](revoked-node-never-hears.md) that the command cannot reach answers alone for the seconds until it reads that in etcd. A site's only node may never hear of it. | None |
-| K33 | A reader under a volume's plain name that is killed [ends a TCP engine](../decisions/who-may-write.md) which then overwrites what it read. `@exclusive` ends that. | None yet |
+| K31, U17 | [A live node's key](k31-any-nodes-key-writes-etcd.md) can write its site's etcd: stall or falsify commits, cause a handover, or cancel a switchover. So can a revoked one, and the key from `init`, until it is [replaced there](../decisions/etcds-revocation-list.md). | `test_a_nodes_key_cannot_delete_its_sites_records`, `test_a_revocation_alone_shuts_a_node_out_of_etcd` |
+| K30 | A group that has [the public key of marks](k30-no-secret-brought-the-public-key.md), from format 2 or from a node with no `marks.secret`, keeps it. Crafted content then makes a write fail. | None yet |
+| K32 | In the run that upgrades a disk of 0.2.1 or earlier, a node believes [an unsigned epoch](an-empty-disk-believed-an-unsigned-epoch.md) until it holds a config. | None yet |
+| N202, U16 | A [revoked node](revocation-missed-a-key.md) that is cut off answers for the seconds until it reads etcd. A node that has lost a revocation with its disk, and reaches no other, admits the key. A key that no node has seen is missed if its issuer's clock is ahead of all by more than its age. | None yet |
+| K33 | A reader under a volume's plain name that is killed [ends a TCP engine](../decisions/who-may-write.md) which then overwrites what it read. `@exclusive` ends that. | `test_an_engine_outlasts_a_killed_reader` |
 
 ## Mail is down
 
@@ -56,7 +67,6 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K44 | A node's crash within [the freeze of a growth](growth-hangs-the-mapper.md) gives that kernel device errors instead of a pause. | `test_a_device_waits_through_a_crash_as_it_grows` |
 | K43 | A node that 0.1.0 started on an empty disk, and that was stopped at once, [waits for the file that its log names](upgrade-with-a-lost-disk.md) after the upgrade, and is not called lost. | `test_a_disk_that_was_lost_just_before_the_upgrade_is_called_lost` |
 | K42 | [Sixty hosts that start on four cores](g08-redial-storm.md) take over 2 min. | `test_sixty_hosts_start_on_four_cores` |
-| N179 | A source that restarts as a whole can [need `confirm`](w33-unconfirmed-source.md) for no reason, if the standby's etcd has just restarted and one of its nodes holds no shard. | `test_a_source_restarts_unaided_just_after_the_standbys_etcd` |
 | N184 | If etcd is put back to a key that an earlier run of the same disk wrote, the shard [takes that for a rival's](own-key-passes-for-a-rival.md), and starts again. Requests under way fail. | `test_a_shard_takes_no_key_of_its_own_earlier_run_for_a_rivals` |
 | N185 | A node that is paused as it starts can run out of patience with a peer that starts in the same instant, and stop a shard until it is restarted. It was seen in one seed. | None yet |
 | N188 | In one seed, a client lost its volume just after a third `rollback` had ended with "nothing was changed". It is not traced. | None: seeds move with the code |
@@ -64,10 +74,22 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N203 | If etcd forgets a seal at a promoted site, and the owner then loses power while its only neighbour is down, it starts without the sealed tail. Its second copy has that, so the shard stops as old and needs `restore`. | None yet: seed 7400023 of e546d8ea |
 | N228 | If etcd has forgotten a handover that was under way when an owner lost its disk, [a restored shard can go to its heir](seeds-from-11000001.md), which stops as old. A second `restore` mends it. | None yet: seed 11004448 of f3c5b82c `--with moves` |
 | N266 | On a busy machine, a lost host's mail is [back after over 7 s](two-timed-misses.md), above all if it was the leader and went silent. | `test_a_lost_hosts_mail_is_back_in_seven_seconds`, `test_it_takes_no_longer_without_the_standby`, which may fail |
-| N206 | In one starved run of `test_a_host_that_is_very_far…`, a node's process ended with no log line. Twelve more runs did not repeat it. | None |
 | N211 | [Three alarms](../reviews/promise-check-of-0.3.0.md) on starved machines are not traced: a mapped device whose read never succeeded after a crash in a growth, split databases that stayed down for 20 s after a handover at a promoted site, and an export that was refused after random kills and moves. None recurred in [a second check](../reviews/promise-check-with-healing.md#the-three-alarms-of-n211). | None |
 | N197 | In an upgrade from 0.2.1 with local copies, the first source host serves nothing until a second of its voters is upgraded. It used to serve at once. | `test_nodes_upgrade_one_at_a_time_under_load`, an ordinary test that now expects the wait |
 | N189 | A page of the log of checksums that is damaged in both twins costs that copy its checksums for those volumes, and repairing them is very slow. | None yet |
+| N291 | An heir with adopted volumes that has just restarted still [waits for its volumes](heir-waited-for-its-volumes.md) to take its journal: 51 and 54 s on devices of 400 writes a second, though `status` promised the handover. By reading, so does one with no room to stage. | None yet |
+| U3 | If etcd has restarted and one host stays dead, the databases that it served or has the local copy of [wait for `confirm --trust-etcd`](../decisions/what-a-restarted-site-may-believe.md), even with the link up. | None yet |
+| N296 | The leader [takes a shard back after a fixed 8 s](many-volumes-outlasted-the-handover.md), whatever progress its heir makes. | None yet |
+| N297 | A drained host keeps its votes, so once it is off, other hosts are not handed over. A host that is added gets votes before it has ever run. | None yet |
+| N298 | Revoking a node with a slow disk can bar its handover. A revoked host keeps its devices. | None yet |
+| N299 | `restore-backup` at a promoted site, or `--without-standby`, stops a database and then waits for an etcd that was already down. By reading, it leaves orders in flight after an error. | None yet |
+| N300 | After a new authority, an empty disk never learns of earlier moves. | None yet |
+| N302 | In an upgrade, a `move` to an older host stops its databases. So does finishing an upgrade after a failover. | None yet |
+| N338 | A group that has stored [a volume of over 256 TiB](reload-grows-a-volume-too-far.md) cannot shrink it back, and that shard stays down. | None yet |
+| N341 | On Linux 6.12, a mapped database with a limit under about 1 MB/s loses its devices if a burst meets the growth of a volume. | None yet |
+| U18 | A database over two shards can get two heirs, and then starts nowhere. | None yet |
+| U19 | A host that was stopped cleanly, or is lost again within 10 minutes, may need `move` before its mail returns. | None yet |
+| N318 | A TLS client can hold up a stop for 10 s. nbdfuse, nbdsh and fio refuse the listed TLS URIs. | None yet |
 
 ## A command hangs or fails
 
@@ -82,6 +104,16 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N176 | If the source dies in a reload that adds a shard, `salvage` later exits 1 for good, awaiting writes that this shard never took. It was seen twice. | None yet |
 | N207 | A copy that is moved off a dead host amid a rejoin never finishes its salvage. Nothing is deleted, and `status` says so. | `DepartedCopy.*`, ordinary tests that it keeps the writes |
 | N173 | It does not build on Debian 13. | None yet |
+| N310 | A rebuild or move sticks for good on a node with no room for the snapshots. | None yet |
+| N311 | A leader with a full or hung disk stops every move, so it cannot be drained. | None yet |
+| N312 | A move that cannot end turns healing off. | None yet |
+| N313 | Backups stop after a failover to the site that the timer does not name. | None yet |
+| N314 | A promoted site refuses rollbacks from the start of a rejoin to its end. | None yet |
+| N316 | A lock bars the removal of volumes that its snapshot lacks. | None yet |
+| N317 | A changed list of etcd's hosts spoils the bundles, and a named key cannot apply one. | None yet |
+| N309 | Of 4,000 seeds of 0.3.0, six end with a move, a rebuild, the image or the operator stuck, or with a good disk called old. In the last, an old owner that cannot read etcd blames its disk for its heir's notes. | None: seeds move with the code |
+| N344 | Seeds 139 and 168 of one build stalled in a rebuild, and seed 4 with a standby's etcd and disk put back and a lost site ended with a bad block on three copies. None is traced. | None: seeds move with the code |
+| N345 | Once the source has added a volume that the standby never heard of, a reload at the promoted site makes `salvage` exit with 1. It was seen twice, and is not traced. | None yet |
 
 ## The recovery point stands still
 
@@ -99,6 +131,13 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N191 | Without local copies, a silent host or leader of the source stops cuts for 3.3 s. With them it is [1.4 to 2.0 s](../decisions/vouching-mirrors.md). | None yet |
 | K56 | If the standby is promoted before it hears of a volume's removal, the old owner's copy [does not protect that volume](t-lost-rebirth.md) after the rejoin. `status` says so. | `test_a_rejoin_protects_a_volume_that_its_config_lacked` |
 | N140 | If a reload to `source_copies = 1` meets a handover and the standby then restarts, it [refuses the heir](seeds-from-95000001.md) until that is reloaded back. | `AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby` |
+| N304, U5 | With local copies, a host that is lost in a backlog [costs all its cuts](../decisions/cuts-in-tails.md). The lag doubles, and if the one commit does not fit on the standby, nothing commits again. | `AHandoverKeepsTheCutsOfABacklog` |
+| N306 | In a backlog, a busy shard may never regain its second mirror, since its tail is copied one part at a time. | None yet |
+| N303 | Many nodes that ask for a leader make as many leaders: 17 once led within 7 s. | None yet |
+| N307 | One sick host can hold every database back. On starved cores the lag reached 47 s. At full size, cuts once began to fail for no known reason. | None yet |
+| U1, U4 | A site of two hosts has no mirrors by default, and any host answers unmirrored at a start, in a comparison and in a long backlog. Its loss then stalls the whole image. | None yet |
+| U2 | On a full standby, deleting the snapshot that `status` names [may free too little](full-disk-ends-a-snapshot-beside-clients.md) once the source has folded its backlog. `status` then says how much to add. | None yet |
+| N282 | A comparison still [waits for the source's volumes](new-channel-waited-for-the-volumes.md) to catch up. | None yet |
 
 ## Other broken promises
 
@@ -121,6 +160,12 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N162 | A copy that an earlier release or `target_copies = 1` gave up keeps its disk, and nothing names it. | None yet |
 | K22 | With `source_copies = 1`, [a rebuilt source node](source-snapshot-on-one-copy.md) regains no second copies of snapshots or points. `status` warns of it. | `RegainedAtASource.NotByACopyThatIsNotFedAndTheStatusSaysSo`, an ordinary test of the warning |
 | N245 | [Healing leaves out](../decisions/healing.md#what-is-left) a shard whose two standby copies are both gone, a node that answers with a failed disk, and the third voters of a site of two. | None yet |
+| N308 | Memory passes what the manual allows, with hundreds of TCP readers of one volume, or a write of 32 MiB on each of many volumes: up to 1.5 GB against 640 MiB. | None yet |
+| N315, N342 | A database's limit is escaped by new connections and by `WRITE_ZEROES` with `NO_HOLE`, doubled on two hosts, lifted by a new authority, and not reported until a client attaches. | None yet |
+| N319 | A dead host's tails stay on its neighbours' disks after a rejoin, unreported. | None yet |
+| N320 | The last node of a site to be stopped is rebuilt as if lost. | None yet |
+| N328 | On 60 and 12 machines, the lag's p99 at the peak is 879 ms, eight times its limit. | None: it takes separate machines |
+| N329 | A volume with many holes backs up six times as slowly as from nbdkit. | None yet |
 
 ## Gaps in the tests
 
@@ -137,3 +182,8 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K79 | The lab of 16 hosts that heals three times, `tests/hosts/long_healing.py`, is not in CI. On real processes CI holds a lost host's outage only to 14 s: see N266. The simulator expects [two more kinds of refusal](seeds-from-11000001.md) than it did. |
 | K73 | CI's sanitizers leave out the system tests, and the six folders that test whole simulated groups. The restore's fuzzer has had only 600 random inputs, and none from libFuzzer. A run of CI with nothing cached has not been shown to fit 25 min. |
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |
+| N330 | The checks of 7 s and 30 s may fail as expected, and upgrade tests accept outages. |
+| N331 | Three checks take an unknown lag for zero. |
+| N332 | The cause of one refused run of CI is not known: `test_a_store_that_its_superblock_stopped_opens_whole`. Eight more tests have failed once, with their errors unseen. |
+| N333 | Random runs have slow volumes, but no megabytes in flight, and no bound on the lag after a loss in a backlog. |
+| N347 | No test opens what 0.3.0 stored, or runs it beside this version. The system tests with large writes have not run under AddressSanitizer. |

@@ -14,8 +14,8 @@
 
 Dropping the name when a move ends needs no order, but mends neither a voter that was named while its better rack was down, nor a config that has kept the name. And 0.3.0 would work out another voter.
 
-**What the fix uncovered.** The tester of the fixes lost one of four hosts in two racks, and on a crowded machine three shards stayed unmirrored: the order of nodes now gave the dead host.
-Its substitute was dropped each time that the dead one was tried again, after 1 s, so one that needed longer never began. A node that has failed is now tried beside its substitute.
+**What the fix uncovered.** The tester of the fixes lost one of four hosts in two racks, and once, on a crowded machine, three shards stayed unmirrored beside the dead host, which the order of nodes now gave. That did not repeat.
+A simulated run showed one way to it: the dead host's substitute was dropped each time that the dead one was tried again, after 1 s, so one that needed longer never began. A node that has failed is now tried beside its substitute.
 
 **Cost.** While a better rack stays away, the leader asks every node for its stock at each look. A group that has turned `rebuild_after` off since keeps its voter, and the warning says so.
 
