@@ -11,4 +11,6 @@ ignored, since a sound standby's image may be of an earlier epoch or disk.
 
 **Test.** `FaultyStandby.ACommitInsideARecordIsNotTaken`.
 
+**Left.** `LocalFeed::delivered` still takes a local copy's position without that check.
+
 **Cost.** Two lookups in the journal's index for each ack.

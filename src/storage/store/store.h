@@ -186,7 +186,7 @@ class Store {
   // --- Reading the journal, from tail() on. The last 32 MiB that this incarnation made durable,
   // and all that follows, need no disk.
   // The last record boundary in (from, limit] within `max_bytes` of `from`, or else the first.
-  // `from` if it equals `limit`. Both are boundaries.
+  // `from` if it equals `limit`. Both are boundaries. Tiny records count for up to 512 bytes each.
   virtual Lsn boundary_within(Lsn from, Lsn limit, std::uint64_t max_bytes) const = 0;
   virtual std::unique_ptr<JournalReader> read_journal(Lsn from, Lsn to) = 0;  // to <= head().
   // As store/record_format.h lays them out, and unchecked. None if they have left memory.
