@@ -223,6 +223,12 @@ class Reload {
     auto running = group::open_edition(*present, options_.read ? options_.read : as_a_file);
     TRY(running);
     group::seat(running->config, known);
+    const group::DatabaseOf staying = group::databases_in(config_);
+    for (const auto& [name, shard] : running->config.shards) {
+      for (const config::Volume& volume : shard.volumes) {
+        if (!staying.contains(volume.name)) losing_a_volume_.insert(name);
+      }
+    }
     kept_ =
         group::keep_copies(running->config, known, before_.at(source_).highest.epoch(), config_);
     group::reseat(config_, kept_.SerializeAsString(), known);
@@ -429,13 +435,16 @@ class Reload {
     return std::ranges::find_first_of(staying, std::views::values(database_of_)) != staying.end();
   }
 
+  // The shards that serve, of those that are removed or lose a volume.
   std::map<std::string, proto::ShardStatus> running_of_removed(
       const status::Answers& source) const {
     std::map<std::string, proto::ShardStatus> running;
     for (const auto& [node, answer] : source.nodes) {
       for (const proto::ShardStatus& shard : answer.shards()) {
         if (shard.is_absent() || shard.phase() != proto::ShardStatus::SERVING) continue;
-        if (!config_.shards.contains(shard.name())) running[shard.name()] = shard;
+        if (!config_.shards.contains(shard.name()) || losing_a_volume_.contains(shard.name())) {
+          running[shard.name()] = shard;
+        }
       }
     }
     return running;
@@ -486,12 +495,13 @@ class Reload {
   }
 
   // Nothing opens the journal of a shard that is removed. With no link, it applies that by itself
-  // once it is some cuts behind.
+  // once it is some cuts behind. And a removed volume's file may be taken away as soon as this
+  // ends.
   Status await_current_files() {
     if (running_of_removed(before_.at(source_)).empty()) return {};
     auto closed = running_of_removed(desk_.ask(source_));
     closed.merge(running_of_removed(before_.at(source_)));
-    return await(source_, "bring the removed shards' files up to date",
+    return await(source_, "bring the files of what is removed up to date",
                  [&](const status::Answers& answers) {
                    auto now = running_of_removed(answers);
                    return std::ranges::all_of(closed, [&](const auto& entry) {
@@ -806,6 +816,7 @@ class Reload {
   std::set<std::string> changes_;
   std::set<std::string> removals_;
   std::set<std::string> copies_of_joined_;  // The standby's nodes that must get the config.
+  std::set<std::string> losing_a_volume_;   // Shards.
   group::Removals removed_;
   group::Rosters kept_;
   Bytes signed_epoch_;

@@ -25,6 +25,28 @@ class RemovedFiles : public CopiesRig {
   config::Config with_it;
 };
 
+using RemovedVolume = CopiesRig;
+
+TEST_F(RemovedVolume, HasEveryAnsweredWriteInItsFileWhenTheReloadEnds) {
+  constexpr std::uint64_t kPage = 4 * kKiB;
+  constexpr std::uint64_t kPages = 100;
+  group.file.shards.at("s0").volumes.push_back({"box", 2 * kPages * kPage, "box"});
+  start_all();
+  group.machine("east-0").timing().volume_write = 100ms;
+  {
+    const auto box = group.open("east", "box").value();
+    for (std::uint64_t page = kPages; page-- > 0;) {
+      ASSERT_OK(group.desk().await<Status>(
+          [&](const auto& done) { box->write(2 * page * kPage, Bytes(kPage, 'm'), true, done); }));
+    }
+  }
+  group.file.shards.at("s0").volumes.pop_back();
+  ASSERT_OK(group.reload({.may_remove = true}));
+  Bytes synced(2 * kPages * kPage, '\0');
+  group.machine("east-0").disk().peek("/data/shards/s0/volumes/box")->read_synced(0, synced);
+  EXPECT_EQ(std::ranges::count(synced, 'm'), kPages * kPage);
+}
+
 TEST_F(RemovedFiles, AreBroughtUpToDateByAStop) {
   group.stop("east-0");
   Bytes synced = blank;
