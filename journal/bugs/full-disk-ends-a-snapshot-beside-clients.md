@@ -14,7 +14,10 @@ With a locked one, it no longer offers a deletion that may not be enough as a su
 **Deleting.** On a disk that another program had filled, `snapshot delete` ended the snapshot and then failed, since the list was stored before anything was freed.
 The command now asks again for 10 s (`Deletion.WorksOnDisksThatAnotherProgramHasFilled`). It still fails if the snapshot frees less than the node must leave free.
 
-**Cost.** Writes wait once less than two journals are free, and one more for each further shard with such a snapshot. If it is locked, only space helps.
+**What the fix broke.** Writes first waited with two journals free, as a standby does. The tester of the fixes showed that another shard's backlog could take that room, so a dead link stopped writes.
+They now wait only below the half journal at which a backlog gives way. Only the tester's script shows that.
+
+**Cost.** Writes wait once less than a quarter of a journal is free. If it is locked, only space helps.
 
 **What remains (U2).** If the source has folded its backlog during the wait, a deletion may free less than the standby needs to stage that. `status` then says how much to add.
 

@@ -48,9 +48,12 @@ std::uint64_t HistoryService::room_for_snapshots() const {
   return free_bytes_ - std::min(free_bytes_, bytes_free_of_snapshots());
 }
 
+// Clients wait last. A backlog gives its space back with half a journal free, and must do so first,
+// or a link that is down would stop their writes.
 void HistoryService::limit_old_content() {
   const bool may_wait = (inbox_ != nullptr || is_serving_) && shelf_->outranks_replication();
-  past_->recorder()->leave_free(may_wait ? bytes_free_of_snapshots() : 0);
+  const std::uint64_t floor = inbox_ != nullptr ? bytes_free_of_snapshots() : store_.capacity() / 4;
+  past_->recorder()->leave_free(may_wait ? floor : 0);
 }
 
 std::uint64_t HistoryService::measure_unreserved_room() {
