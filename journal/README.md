@@ -501,6 +501,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A removed host that booted again served its old databases](bugs/removed-host-serves-on.md)
 - [The removal of a whole shard waited for nothing (N103, N104)](bugs/removed-shard-awaits-nothing.md)
 - [A removed volume's file was still scrubbed, and what was put there later was zeroed](bugs/removed-volume-is-scrubbed.md)
+- [A reload that removed a volume ended while its file lacked answered writes (N348)](bugs/removed-volumes-file-lacked-writes.md)
 - [During a reload, the standby said for 0.1 s that it had no image](bugs/reopening-copy-denies-the-image.md)
 - [A repair changed existing snapshots, and a backup got it late](bugs/repair-changes-snapshots.md)
 - [After a restore onto a new machine, the old machine still answered](bugs/replaced-host-answers.md)

@@ -65,9 +65,10 @@ TEST_F(Warrants, AnUnsignedEpochInEtcdIsOverwritten) {
 }
 
 TEST_F(Warrants, ANodeWithAnEmptyDiskBelievesNoUnsignedEpochEither) {
+  const wire::Epoch epoch = next_epoch();
   group.world.machine("west-0").kill();
   group.world.machine("west-0").disk().wipe();
-  put_in_etcd(next_epoch());
+  put_in_etcd(epoch);
   group.start("west-0");
   group.world.run_for(10s);  // Every node must first deny it.
   expect_nothing_changes();

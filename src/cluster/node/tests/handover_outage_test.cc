@@ -15,14 +15,15 @@ constexpr Nanos kPromisedReturn = 6s;
 // Far more than a journal, and it folds little.
 constexpr simulator::Shape kLarge{.shards = 2, .data_bytes = 3 * kMiB, .source_copies = 2};
 
-simulator::Shape prompt(simulator::Shape shape) {
-  shape.move_after = 5s;
+simulator::Shape moving_after(Nanos time, simulator::Shape shape) {
+  shape.move_after = time;
   return shape;
 }
 
 class Outage : public HandoverRig {
  public:
-  explicit Outage(const simulator::Shape& shape = kOneToMove) : HandoverRig(1, prompt(shape)) {
+  explicit Outage(const simulator::Shape& shape = kOneToMove, Nanos move_after = 5s)
+      : HandoverRig(1, moving_after(move_after, shape)) {
     network().tap([this](const fake::Network::Route& route, env::Message& message) {
       if (route.service != "ship/s0" || route.is_reply || !route.from.starts_with("east") ||
           !route.to.starts_with("west")) {
@@ -118,7 +119,8 @@ TEST(HandoverInAnOutage, AnHeirOfASiteThatWentBackOverwritesNothingAtTheStandby)
 // The local copy misses its owner's start, and gets that run from a stand-in.
 // a-local-copy-stores-each-run-first
 TEST(HandoverInAnOutage, NorDoesOneThatMissedItsOwnersLastStart) {
-  Outage rig({.east_nodes = 4, .shards = 1, .source_copies = 2});
+  // A start waits 5 s for the silent heir, and must not lose the shard meanwhile.
+  Outage rig({.east_nodes = 4, .shards = 1, .source_copies = 2}, 10s);
   ASSERT_OK(rig.start());
   ASSERT_OK(rig.catch_up());
   const std::string heir = rig.prospect().node();

@@ -8,12 +8,12 @@
 namespace tidemark::restore {
 namespace {
 
-// Gives a few blocks of a volume, and then fails.
+// Gives more pieces of a volume than are sent ahead, so that some are answered, and then fails.
 class BrokenReader final : public BackupReader {
  public:
   Result<Run> read_from(std::uint64_t offset) override {
-    if (offset >= 16 * kKiB) return fail("the backup cannot be read");
-    return Run{4 * kKiB, Bytes(4 * kKiB, 'b')};
+    if (offset >= 48 * kKiB) return fail("the backup cannot be read");
+    return Run{kKiB, Bytes(kKiB, 'b')};
   }
 };
 
