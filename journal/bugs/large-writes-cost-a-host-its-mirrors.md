@@ -29,3 +29,5 @@ All 138 samples of six copies of 12 s had two mirrors and `can_hand_over`.
 - A local copy that is slower than the load makes the tails grow, up to their bound. It still slows no write, so `can_hand_over` is false while it is over 2 s behind.
 - The owner keeps up to 16 MiB more of its journal in memory.
 - An owner of 0.3.0 ignores `is_pressed`, and a neighbour of 0.3.0 never says it. Both then behave as before.
+
+**What the fix broke.** The longer wait first held for mirrors that were only proposed. A host whose network added 600 ms then took them on, and a write waited for over 1 s (`BadPaths.AHostWhoseNetworkAdds600Milliseconds`). It now holds only for those that the key names.

@@ -488,10 +488,11 @@ void Guard::watch_starvation() {
   neighbours_.close_all({"its own node was starved"});
 }
 
-// A large write may take longer than any fixed time to cross.
+// A large write may take longer than any fixed time to cross. Only a mirror that the key names is
+// worth that wait: a host with a slow network would otherwise take on mirrors that slow every write.
 bool Guard::is_a_tail_gaining(Nanos waited) const {
   const Nanos lately = env_.clock.steady() - kLongestWait;
-  return std::ranges::any_of(needed_links(), [&](const auto& link) {
+  return std::ranges::any_of(registered_, [&](const auto& link) {
     return link->is_open() && link->end() <= answerable_ && link->grown_at() > lately &&
            (link->received() > answerable_ || waited < kLongestCatchUp);
   });
