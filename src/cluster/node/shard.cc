@@ -38,6 +38,12 @@ bool has_missed_its_carry_back(const Copy& copy) {
          !wire::began_with(epoch, copy.shard.name) && rule_holds("no-blank-shard-after-a-rejoin");
 }
 
+void tell_of_owner(Copy& copy, const wire::Owner& owner) {
+  wire::SiteRecord news = copy.record;
+  *news.mutable_epoch() = wire::with_move(copy.record.epoch(), copy.shard.name, owner);
+  copy.events.on_news(news);
+}
+
 status::Code code_of(StopReason reason) {
   if (lacks_writes(reason)) return status::Code::kDiskLost;
   if (reason == StopReason::kLostHistory) return status::Code::kPromotionUnfinished;
@@ -55,11 +61,7 @@ Shard::Shard(env::Env world, const config::Config& group, const config::Node& se
              [this](wire::Epoch higher) { events.on_higher_epoch(std::move(higher)); },
              [this](const auto& theirs) { return as<Receiving>()->take_layout(theirs); },
              [this](const auto& order) { return as<Receiving>()->follow_owner(order); },
-             [this](const wire::Owner& heir) {
-               wire::SiteRecord news = record;
-               *news.mutable_epoch() = wire::with_move(record.epoch(), shard.name, heir);
-               events.on_news(news);
-             }}) {
+             [this](const wire::Owner& heir) { tell_of_owner(*this, heir); }}) {
   // A second copy takes no disk space until it has a role.
   if (config::home_of(shard, node.site) != node.name && !disk.exists()) return;
   may_block ? on_opened(disk.open_now()) : reopen();
@@ -264,6 +266,12 @@ void Shard::reopen(ShardDisk::Job meanwhile, Callback<Status> then) {
     if (is_stopping_) return;
     if (!opened || as<Stopped>() == nullptr || !as<Stopped>()->is_rebuilding()) on_opened(opened);
     if (stored_record().epoch().number() > epoch()) events.on_higher_epoch(stored_record().epoch());
+    // A disk that could not be read at the start may know of a later owner than its node does.
+    const wire::Owner& stored_owner = wire::last_move(stored_record().epoch(), shard.name);
+    if (config.replicate && stored_record().epoch().number() == epoch() &&
+        !situation().is_overruled && wire::is_later(stored_owner, last_move())) {
+      tell_of_owner(*this, stored_owner);
+    }
     settle();
     events.on_phase();
   });
