@@ -18,4 +18,4 @@ That was seen in a simulated run whose applier had caught up, so the wrong image
 
 **Cost.** A drill that starts in that moment is refused, and has to be started again. Keeping the layer until its readers are done would have let a drill hold up the applier on a full disk.
 
-**Test.** `KeptCut.*`. A scenario of a whole group showed the mix on 0.3.0 at one moment of fifteen, and at none of sixty once the applier had changed, so it was dropped. `TwoImages.TheWholeImageHasADatabaseOfOneMomentThoughItsHostWasDetachedLater` fails at the check without the fourth fix. The third route has none.
+**Test.** `KeptCut.*`. The scenario `Drill.ShowsOneCutOrIsRefused…` showed the mix on 0.3.0 at one moment of fifteen. Since the applier changed, none of sixty meets the refusal, so only the first tests hold the fix. `TwoImages.TheWholeImageHasADatabaseOfOneMomentThoughItsHostWasDetachedLater` fails at the check without the fourth fix. The third route has none.

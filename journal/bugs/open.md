@@ -114,6 +114,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N317 | A changed list of etcd's hosts spoils the bundles, and a named key cannot apply one. | None yet |
 | N309 | Of 4,000 seeds of 0.3.0, six end with a move, a rebuild, the image or the operator stuck, or with a good disk called old. In the last, an old owner that cannot read etcd blames its disk for its heir's notes. | None: seeds move with the code |
 | N344 | Seeds 139 and 168 of one build stalled in a rebuild, and seed 4 with a standby's etcd and disk put back and a lost site ended with a bad block on three copies. None is traced. | None: seeds move with the code |
+| N350 | On a full promoted disk, `snapshot delete` once exited with 1 though the snapshot was gone. Busy standby volumes were still reported as hung in four runs on a crowded machine. Neither is traced. | None yet |
 | N345 | Once the source has added a volume that the standby never heard of, a reload at the promoted site makes `salvage` exit with 1. It was seen twice, and is not traced. | None yet |
 
 ## The recovery point stands still

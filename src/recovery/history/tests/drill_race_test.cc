@@ -22,5 +22,30 @@ TEST(Drill, AgreesOnACutAgainIfAShardMovedOnBeforeItsOrderCame) {
   EXPECT_OK(rig.check(*drill));
 }
 
+// A host is left behind, so the drill takes the whole image. It returns while the slow applier has
+// yet to reach the present. Whichever comes first, no drill may be wrong.
+TEST(Drill, ShowsOneCutOrIsRefusedIfALeftBehindHostReturnsAsItStarts) {
+  for (int round = 0; round < 6; ++round) {
+    SCOPED_TRACE(round);
+    Rig rig(1, simulator::Shape{.data_bytes = 8 * kMiB, .mirrors = config::Mirrors::kOff});
+    auto slow_down = [&](Nanos time) {
+      for (const char* node : {"west-0", "west-1"}) rig.machine(node).timing().disk = time;
+    };
+    ASSERT_OK(rig.start());
+    rig.machine("east-1").pause();
+    ASSERT_OK(rig.await("a host to be left behind",
+                        [&] { return rig.fresh_status("west").newest.has_value(); }));
+    rig.run_for(1s);
+    slow_down(300ms);
+    rig.run_for(2s);
+    rig.machine("east-1").resume();
+    rig.run_for(600ms + round * 250ms);
+    const auto drill = rig.start_drill();
+    slow_down({});
+    if (drill) std::ignore = rig.check(*drill);  // It may have ended, as the disk was so slow.
+    ASSERT_OK(rig.oracle().verdict());
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::history
