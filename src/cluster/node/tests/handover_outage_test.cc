@@ -282,17 +282,24 @@ TEST(HandoverInAnOutage, FollowsTheGrowthOfAVolumeAndOnlyTheHeirShipsPastThat) {
   file.shards.at("s0").volumes.back().size += 64 * kKiB;
   rig.network().partition("east-0", "west");
   for (const char* carrier : {"east-1", "east-2"}) rig.network().partition(carrier, "west");
+  std::uint64_t last_cut_before = 0;  // The stand-in may ship up to that one.
+  auto serial = [&] { return rig.hosts().host("east-0")->keeper().edition().version().serial(); };
+  std::function<void()> watch_until_it_grows = [&, before = serial()] {
+    if (serial() > std::max<std::uint64_t>(before, 1)) return;
+    last_cut_before = rig.hosts().node("east-0")->status({}).cuts().highest_number();
+    rig.world().after(100ms, watch_until_it_grows);
+  };
+  watch_until_it_grows();
   rig.edit(file);
   admin::Desk desk = rig.desk();
   ASSERT_OK(rig.hosts().reload(desk));
   rig.traffic().start();
   rig.run_for(2s);
   ASSERT_OK(rig.await_movable());
-  const std::uint64_t committed = rig.oracle().committed_cut();
   rig.machine("east-0").kill();
   rig.network().heal_all();
   rig.run_for(4s);
-  EXPECT_EQ(rig.oracle().committed_cut(), committed);
+  EXPECT_LE(rig.oracle().committed_cut(), last_cut_before);
   ASSERT_OK(rig.await_serving("east-1", "s0", 2s));
   rig.hosts().start("east-0");
   EXPECT_OK(rig.end());
