@@ -162,6 +162,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The second promise check of 0.3.0, with healing, 10 January 2027](reviews/promise-check-with-healing.md)
 - [The promise check, 6 January 2027](reviews/promise-checks.md)
 - [What Tidemark 0.3.0 promises, and what was checked](reviews/promises.md)
+- [Testers after 0.3.0, and of its first fixes](reviews/testers-after-0.3.0.md)
 
 ## Bugs
 
@@ -420,6 +421,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A promotion that overruled another kept its export names](bugs/overruling-keeps-the-names.md)
 - [N184: a disk's own earlier key passes for a rival's](bugs/own-key-passes-for-a-rival.md)
 - [An owner heard late that its handover was refused](bugs/owner-hears-late-of-a-refused-handover.md)
+- [An owner stepped down for an earlier owner, and then called its disk old (N349)](bugs/owner-stepped-down-for-an-earlier-one.md)
 - [A parted database that gained a volume was not taken back (N141)](bugs/parted-database-gains-a-volume.md)
 - [A promotion skipped the partings of an older image, and called an incomplete database whole](bugs/partings-of-an-older-image.md)
 - [K54: a host 30 ms from its leader was part of no patient cut](bugs/patience-ends-early.md)

@@ -188,4 +188,5 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N331 | Three checks take an unknown lag for zero. |
 | N332 | The cause of one refused run of CI is not known: `test_a_store_that_its_superblock_stopped_opens_whole`. Eight more tests have failed once, with their errors unseen. |
 | N333 | Random runs have slow volumes, but no megabytes in flight, and no bound on the lag after a loss in a backlog. |
+| N351 | Looser since an owner needs its local copy after a break of etcd: `Voters.AThirdWithANewDisk…` and `SoIsOne…` only read the stored vote, and two tests of `ForgottenHandover` probably pass without `a-blank-voter-abstains`. No test has a restarted node with no shard beside an emptied etcd, or a start that races a handover at 5 s. |
 | N347 | An owner that [opens its shard late](owner-stepped-down-for-an-earlier-one.md) has no scenario, nor has a backlog that [takes a snapshot's room](full-disk-ends-a-snapshot-beside-clients.md). No test opens what 0.3.0 stored, or runs it beside this version. The system tests with large writes have not run under AddressSanitizer. |

@@ -52,8 +52,11 @@ void confirm_beside_an_emptied_site(Mayhem& m, const wire::Epoch& epoch,
                                     const admin::proto::ShardStatus& shard) {
   const std::string standby = m.cluster.standby();
   const Oracle& oracle = m.cluster.oracle();
+  const bool has_etcd_the_past = !m.rolled_back_etcds.contains(standby) &&
+                                 !m.restarted_etcds.contains(standby) &&
+                                 oracle.committed_cut() != 0;
   if (!shard.problem().contains("to confirm that it has not been promoted") ||
-      epoch.number() != oracle.epoch().number() ||
+      epoch.number() != oracle.epoch().number() || has_etcd_the_past ||
       has_heard_the_source(m.cluster.world().etcd(standby)) ||
       !(m.has_harmed_disk(standby) || has_a_restarted_node(m.cluster, standby))) {
     return;

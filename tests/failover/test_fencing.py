@@ -110,9 +110,10 @@ def test_fenced_site_stays_fenced_on_its_own_and_cannot_be_promoted(lab):
     for loss in "kill", "wipe":
         lab.command(loss, "east-etcd")
         if loss == "wipe":
-            for node in "east-0", "east-1":  # Or the second starts only once the first runs.
-                (lab.dir / "data" / node / "trust-this-folder").touch()
+            (lab.dir / "data/east-0/trust-this-folder").touch()
         restart(lab, "east", state="fenced", promotable=False, serving=False, epoch=2)
+        wait_until(lambda: "node-silent" not in lab.status("east")["problem_codes"],
+                   "the second node, which starts only once the first vouches for it")
         await_refusal_of_writes(lab)
         for without_etcd in (False, True):
             refused = lab.promote("east", check=False, without_etcd=without_etcd)

@@ -489,7 +489,8 @@ void Guard::watch_starvation() {
 }
 
 // A large write may take longer than any fixed time to cross. Only a mirror that the key names is
-// worth that wait: a host with a slow network would otherwise take on mirrors that slow every write.
+// worth that wait: a host with a slow network would otherwise take on mirrors that slow every
+// write.
 bool Guard::is_a_tail_gaining(Nanos waited) const {
   const Nanos lately = env_.clock.steady() - kLongestWait;
   return std::ranges::any_of(registered_, [&](const auto& link) {
