@@ -198,7 +198,9 @@ def promote_to_the_past_and_lose_history(lab, losers):
     with command, open(output) as said:
         wait_until(have_pledged, "every copy to check its history")
         for node in losers:
-            shutil.rmtree(lab.dir / "data" / node / "shards" / "mbx000" / "history")
+            # In one step, since the node may be adding a layer.
+            (lab.dir / "data" / node / "shards/mbx000/history").rename(lab.scratch / node)
+            shutil.rmtree(lab.scratch / node)
         text = said.read()
     return command.returncode, text
 

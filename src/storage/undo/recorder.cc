@@ -1,6 +1,7 @@
 #include "undo/recorder.h"
 
 #include <algorithm>
+#include <cerrno>
 #include <ranges>
 
 #include "backlog/read_ahead.h"
@@ -124,7 +125,9 @@ Status Recorder::attempt(int& failures, absl::FunctionRef<Status()> work) {
     return {};
   }
   const Hold::Kind kind = firmest_of(log_->contents().holds);
-  if (kind != Hold::Kind::kView && (is_pledged_ || env::is_shortage(outcome.error()) ||
+  // As at a start, a pledge does not outlast the files: no wait would bring them back.
+  const bool is_pledged = is_pledged_ && outcome.error().code != ENOENT;
+  if (kind != Hold::Kind::kView && (is_pledged || env::is_shortage(outcome.error()) ||
                                     outcome.error().code == store::kPageInDoubt)) {
     return outcome;
   }

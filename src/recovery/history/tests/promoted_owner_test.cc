@@ -106,6 +106,18 @@ TEST_F(PromotedOwner, TheOtherCopyGoesBackIfTheOwnersHistoryIsDestroyed) {
   expect_failback();
 }
 
+// The copy comes to need a new layer, and has no folder to make it in.
+TEST_F(PromotedOwner, APledgeOfADestroyedHistoryHoldsNoCopyUp) {
+  start();
+  const wire::CutName point = pledge_and_destroy({"west-1"});
+  ASSERT_OK(rig->create({.name = "later"}));
+  rig->run_for(8s);
+  lose_the_east();
+  ASSERT_OK(promote({.back_to = point}));
+  ASSERT_OK(rig->read_back("west"));
+  expect_failback();
+}
+
 TEST_F(PromotedOwner, WithNoHistoryLeftTheVolumesAreWithheldAsTheyAre) {
   start();
   const wire::CutName point = pledge_and_destroy({"west-0", "west-1"});
