@@ -409,6 +409,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A replaced host shrank a volume of the standby's image](bugs/old-host-shrinks-the-image.md)
 - [N212: a cut-off owner ships past its seal, and copies are levelled by position alone](bugs/old-owner-ships-past-its-seal.md)
 - [One bad block ends a shard's salvage](bugs/one-bad-block-ends-the-salvage.md)
+- [Callers that send one byte took nearly all the memory that is allowed](bugs/one-byte-callers-near-the-bound.md)
 - [One shard's early hang-up hid a link that drops large packets](bugs/one-early-hang-up-hides-a-black-hole.md)
 - [One fault in the file of mark keys lost keys, and brought the public one](bugs/one-file-of-mark-keys.md)
 - [Open bugs, worst first](bugs/open.md)
@@ -425,6 +426,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A parted database that gained a volume was not taken back (N141)](bugs/parted-database-gains-a-volume.md)
 - [A promotion skipped the partings of an older image, and called an incomplete database whole](bugs/partings-of-an-older-image.md)
 - [K54: a host 30 ms from its leader was part of no patient cut](bugs/patience-ends-early.md)
+- [A copy whose pledged history was deleted held a promotion up for good](bugs/pledge-outlasts-its-history.md)
 - [A point passed for whole though it lacked a removed volume, and three like leads (N63)](bugs/point-lacks-a-removed-volume.md)
 - [PostgreSQL was damaged when its log's host lost power (N60)](bugs/postgresql-replays-from-its-cache.md)
 - [N273: `promote --at` ended a locked snapshot, or left no site serving](bugs/promote-at-ends-a-lock.md)

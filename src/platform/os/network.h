@@ -11,7 +11,7 @@ struct NetworkLimits {
   std::size_t most_ungreeted = 4096;  // One more caller pushes the oldest out.
   // Of those, this many have TLS state. Others wait for a turn, the newest first, and take that of
   // one that has had it for `turn`.
-  std::size_t most_shaking_hands = 512;
+  std::size_t most_shaking_hands = 256;
   Nanos turn = 2s;
   StripeLimits stripes;
 };
