@@ -356,6 +356,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [A volume that a promotion lost came back blank under its old export name](bugs/lost-volume-keeps-its-name.md)
 - [The manual was wrong, silent or at odds with itself (N54)](bugs/manual-at-odds-with-itself.md)
 - [A volume with many holes backed up slowly (N169)](bugs/many-holes-back-up-slowly.md)
+- [N303: many pleas made many leaders](bugs/many-pleas-many-leaders.md)
 - [With 14 shards on a host, a small backlog ends the mirrors (N76)](bugs/many-tails-fill-the-mirror.md)
 - [A shard with many volumes could not be moved](bugs/many-volumes-outlasted-the-handover.md)
 - [The mapper deletes the links of an LVM group named `tidemark` (N88)](bugs/mapper-deletes-lvm-links.md)

@@ -141,11 +141,13 @@ void Election::read() {
     const bool moved = !changed_at_ || entry->revision != revision_;
     if (moved) changed_at_ = now;
     revision_ = entry->revision;
-    const bool is_eager = now >= std::max(silent_from_, leader_settled_at_) &&
-                          entry->value == leader_ && !stalls_.is_starved(now);
+    // Pleas and silence count only against the leader that they were about, once it has settled.
+    const bool may_oust =
+        entry->value == leader_ && now >= leader_settled_at_ && !stalls_.is_starved(now);
+    const bool is_eager = may_oust && now >= silent_from_;
     const Nanos free_at = *changed_at_ + (is_eager ? 2 * beat_interval_ : kTakeOverAfter);
-    const bool is_free =
-        entry->value.empty() || entry->value == node_ || now >= free_at || now < seizes_until_;
+    const bool is_free = entry->value.empty() || entry->value == node_ || now >= free_at ||
+                         (may_oust && now < seizes_until_);
     if (is_free && now >= abstain_until_) return write();
     if (entry->value == node_ && leader_.empty() && now < leader_settled_at_) {
       // It has resigned, and the others would still give it time to settle.

@@ -16,8 +16,9 @@ constexpr std::size_t kNodesPerFew = 8;
 constexpr Nanos kPatienceForAFew = 5s;  // Patient cuts come less often.
 constexpr Nanos kLateVouch = 200ms;     // After the probe that should have brought it.
 constexpr Nanos kLateMemory = 2s;
-constexpr Nanos kTimeForPatience = 20s;  // A patient cut comes sooner.
-constexpr Nanos kTimeToCall = 300ms;     // For running nodes to find a new leader.
+constexpr Nanos kTimeForPatience = 20s;   // A patient cut comes sooner.
+constexpr Nanos kTimeToCall = 300ms;      // For running nodes to find a new leader.
+constexpr Nanos kTimeToGreetOne = 100ms;  // Until all have called, every bound is wide.
 // After a patient cut, so that the standby has it of every shard before a later one of most.
 constexpr Nanos kGatheringTail = 200ms;
 constexpr Nanos kTimeToShip = 1500ms;   // On top of that, once a laggard has vouched for it.
@@ -438,6 +439,9 @@ void Leader::send_news_in_slices() {
 }
 
 bool Leader::is_out_of_reach() const {
+  if (env_.clock.steady() < began_at_ + kTimeToGreetOne * std::ssize(options_.site_nodes)) {
+    return false;
+  }
   // Else all the others would be left behind. If it was as far from the last leader, the whole site
   // is slow, and only a leader that stays can bring a patient cut.
   const Nanos too_wide = 2 * options_.hold_limit;
@@ -448,9 +452,10 @@ bool Leader::is_out_of_reach() const {
   // Of two nodes, each is as far from the other, and only etcd can tell which is at fault.
   const Nanos hopeless =
       options_.site_nodes.size() == 2 && !own_network_.is_slow() ? kWidestBound : kHopelessBound;
+  // Bounds like those on the last leader's clock are the network's doing.
+  const Nanos bar = is_odd_one ? std::min(std::max(too_wide, 2 * own_bound_), hopeless) : hopeless;
   auto is_hopeless = [&](const auto& entry) {
-    return entry.first == options_.node ||
-           entry.second.bound_width > (is_odd_one ? std::min(too_wide, hopeless) : hopeless);
+    return entry.first == options_.node || entry.second.bound_width > bar;
   };
   if (sessions_.size() <= 1 || !std::ranges::all_of(sessions_, is_hopeless)) return false;
   Stats stats;

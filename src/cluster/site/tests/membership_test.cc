@@ -63,5 +63,32 @@ TEST_F(LargeSite, ALongTimeWithNoLeaderSetsOffNoStormOfThem) {
   }
 }
 
+TEST_F(LargeSite, ManyNodesThatCannotReachTheLeaderMakeOneNewOne) {
+  world.run_for(30s);
+  const std::string parted = leaders.back();
+  const std::size_t before = leaders.size();
+  for (int index = 5; index < 60; index += 6) {
+    world.network().partition(fmt::format("east-{}", index), parted);
+  }
+  world.run_for(30s);
+  EXPECT_EQ(leaders.size(), before + 1);
+  EXPECT_TRUE(do_all_follow());
+}
+
+TEST_F(LargeSite, ANewLeaderThatSomeAreSlowToReachIsGivenTime) {
+  const std::size_t before = leaders.size();
+  nodes.at(leaders.back())->resign();
+  ASSERT_TRUE(world.run_until([&] { return leaders.size() > before; }));
+  for (int index = 5; index < 60; index += 6) {
+    const std::string late = fmt::format("east-{}", index);
+    if (late != leaders.back()) world.network().partition(late, leaders.back());
+  }
+  world.run_for(15s);
+  EXPECT_EQ(leaders.size(), before + 1);
+  world.run_for(45s);
+  EXPECT_EQ(leaders.size(), before + 2);
+  EXPECT_TRUE(do_all_follow());
+}
+
 }  // namespace
 }  // namespace tidemark::site

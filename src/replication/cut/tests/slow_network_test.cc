@@ -71,6 +71,32 @@ TEST(SlowNetwork, OneHostOfManyThatMissesCutsCostsTheLeadOnlyIfThatLasts) {
   EXPECT_TRUE(site.nodes[0].cuts->is_out_of_reach());
 }
 
+TEST(SlowNetwork, ALeaderOfManyIsNotJudgedWhileTheyStillCallIt) {
+  Site site(60);
+  site.world.network().inside_sites().delay = {3ms, 3500us};
+  for (int late = 40; late < 60; ++late) site.nodes[late].cuts->set_leader("");
+  const auto is_out_of_reach = [&] { return site.nodes[0].cuts->is_out_of_reach(); };
+  for (Nanos passed{}; passed < 5s; passed += 100ms) {
+    site.world.run_for(100ms);
+    ASSERT_FALSE(is_out_of_reach()) << passed / 1ms;
+  }
+  site.world.run_for(2s);
+  EXPECT_TRUE(is_out_of_reach());
+}
+
+TEST(SlowNetwork, ALeaderThatIsAboutAsFarAsTheLastIsNotOutOfReach) {
+  Site site(5);
+  site.world.network().inside_sites().delay = {1700us, 1750us};
+  site.world.run_for(2s);
+  site.set_leader("n1");
+  site.nodes[4].cuts->set_leader("");
+  site.world.network().inside_sites().delay = {2500us, 2550us};
+  const auto is_out_of_reach = [&] { return site.nodes[1].cuts->is_out_of_reach(); };
+  EXPECT_FALSE(site.world.run_until(is_out_of_reach, 8s));
+  site.world.network().inside_sites().delay = {5ms, 5050us};
+  EXPECT_TRUE(site.world.run_until(is_out_of_reach, 3s));
+}
+
 TEST(SlowNetwork, CutsThatFailDoNotBringHoldsIntoTheP99) {
   Site site(8);
   site.world.network().inside_sites().delay = {820us, 860us};
