@@ -9,17 +9,21 @@ A peer did have the heir's note. But outside a source site, a node with no copy 
 `NoteClient` dropped them. So those peers never exposed an old disk at a deposed site either. With both copies up, the longer journal won, which the old owner's unanswered writes can make its own.
 
 **Fix.** Such an answer counts for a question about an earlier epoch. That peer may be down, so by `node/heir_search.h` a deposed disk asks the shard's voters, and the heir's peers. A vote for an heir with a note of later writes makes it
-give up its claim for good. Until etcd, two voters or both copies have ruled an heir out, it counts as a disk that may be old: salvage puts its
+give up its claim for good. Until two voters or both copies have ruled an heir out, it counts as a disk that may be old: salvage puts its
 writes in `SHARD.lost-disk` and exits 1, and the carry-back and `promote` refuse.
+
+The first fix also took the disk's own note in etcd for a no. The tester of the later fixes brought the site back with only the old owner and an etcd from before the handover,
+and `salvage` again exited 0, in 2 runs of 2. etcd now rules nothing out.
 
 | Option | Why not |
 |---|---|
+| Trust an etcd that has not gone back | A site that was lost has restarted its etcd, and a restart looks like a backup. |
 | Only ask the peers | They may be down, and their silence proves nothing. |
 | Only ask the voters | An heir that was voted in may never have served. The old owner's disk is then the last, and would have lost its salvage. |
 | Let the other copy say whether it served | The heir is often the host that stays away. |
 
-**Tests.** `UnheardHeir.*`.
+**Tests.** `UnheardHeir.*`. `IsRuledOutByEtcdAlone` asserted the fault, and gave way to `IsNotRuledOutByAnEtcdFromABackup` and `IsRuledOutByTheOtherCopyOnAnEmptyDisk`.
 
-**Cost.** A deposed host with a local copy that comes back alone, without etcd, exports no `NAME@stale` until its other copy or third voter answers.
-If etcd was lost amid a handover whose heir never served, the doubt stays, and only `salvage` and what a rejoin sets aside give that disk's writes.
+**Cost.** A deposed host with a local copy that comes back alone exports no `NAME@stale` until its other copy or third voter answers.
+If the site was lost amid a handover whose heir never served, the doubt stays, and only `salvage` and what a rejoin sets aside give that disk's writes.
 A voter of 0.3.0 shows no vote, so it counts only as a copy that answers.

@@ -161,17 +161,16 @@ bool Deposed::is_lost_disk() const {
   return state().lost_epoch() == state().served_epoch() || may_be_new;
 }
 
-// It ends as soon as someone answers who can tell. A note in etcd would be the heir's.
+// This disk's note in etcd rules no heir out, since etcd may be a backup from before the handover.
 bool Deposed::may_have_an_heir() const {
-  return heir_search_ && heir_search_->finding() != HeirSearch::Finding::kNoHeir &&
-         !is_known_to_etcd_;
+  return heir_search_ && heir_search_->finding() != HeirSearch::Finding::kNoHeir;
 }
 
 std::string Deposed::why_it_may_lack_writes() const {
   if (is_lost_disk() || !has_last_writes()) return kLostDisk;
   return fmt::format(
       "{} may have taken the shard over and have later writes, so it exports nothing. Start the "
-      "site's etcd and its other nodes, on empty disks if need be",
+      "site's other nodes, on empty disks if need be",
       copy_.other_copy());
 }
 

@@ -195,9 +195,10 @@ Status salvage(const Invocation& invocation, const std::string& out) {
   TRY(session.check_nothing_is_left_out(invocation.site));
   if (!on_lost_disks.empty()) {
     return fail(
-        "the disks of {} are old or empty, so writes may be missing. What they hold is in "
-        "{}/SHARD.lost-disk, beside the other shards' writes. If the right disks exist, put them "
-        "back and run this again",
+        "the disks of {} are old or empty, or another node may have taken over from them, so "
+        "writes may be missing. What they hold is in {}/SHARD.lost-disk, beside the other shards' "
+        "writes. Start the site's other nodes, put back the right disks if they exist, and run "
+        "this again",
         status::name_a_few(on_lost_disks), root);
   }
   if (!damaged.empty()) {

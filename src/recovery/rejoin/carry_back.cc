@@ -363,8 +363,9 @@ Result<std::vector<std::string>> volumes_to_carry_back(const config::Config& con
     for (const std::string& volume : volumes) {
       if (!whole.on_old_disk.contains(volume)) continue;
       return fail(
-          "nothing was changed: database {} must be carried back, and its disk on {} is old. Put "
-          "the right disk back, or keep what {} has with `tidemark attach`, and run this again",
+          "nothing was changed: database {} must be carried back, and its disk on {} is old, or "
+          "may have had an heir. Start the site's other nodes, put the right disk back, or keep "
+          "what {} has with `tidemark attach`, and run this again",
           database, whole.on_old_disk.at(volume), source);
     }
     if (count_in(whole.returnable) + count_in(whole.undecided) < volumes.size()) {

@@ -85,9 +85,24 @@ TEST_F(UnheardHeir, IsRuledOutOnlyOnceSomeoneAnswersWhoCanTell) {
   EXPECT_TRUE(claims_the_last_writes("east-0"));
 }
 
-TEST_F(UnheardHeir, IsRuledOutByEtcdAlone) {
+TEST_F(UnheardHeir, IsNotRuledOutByAnEtcdFromABackup) {
+  const fake::Etcd::Snapshot backup = etcd().snapshot();
+  ASSERT_NO_FATAL_FAILURE(hand_over());
   ASSERT_NO_FATAL_FAILURE(fail_over());
+  etcd().roll_back(backup);
   bring_back({"east-0"});
+  EXPECT_FALSE(claims_the_last_writes("east-0"));
+  bring_back({"east-1"});
+  EXPECT_FALSE(claims_the_last_writes("east-0"));
+  EXPECT_TRUE(claims_the_last_writes("east-1"));
+}
+
+TEST_F(UnheardHeir, IsRuledOutByTheOtherCopyOnAnEmptyDisk) {
+  ASSERT_NO_FATAL_FAILURE(fail_over());
+  empty_the_disk_of("east-1");
+  bring_back({"east-0"});
+  EXPECT_FALSE(claims_the_last_writes("east-0"));
+  bring_back({"east-1"});
   EXPECT_TRUE(claims_the_last_writes("east-0"));
 }
 
