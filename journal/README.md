@@ -168,6 +168,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 
 - [A busy host's heir called its own good disk old](bugs/a-busy-hosts-heir-called-its-disk-old.md)
 - [A handover waited for the leader's next look](bugs/a-handover-waited-for-the-next-look.md)
+- [The test of a full superblock raced the group's first config (N332)](bugs/a-late-store-of-0.2.0-is-larger.md)
 - [A long backlog delayed a handover](bugs/a-long-backlog-delayed-a-handover.md)
 - [N205: the move of a copy delayed a handover, or prevented it](bugs/a-move-delays-a-handover.md)
 - [A standby that had forgotten its promotion confirmed the deposed source (N153, N179)](bugs/a-standby-that-forgot-confirmed-the-source.md)

@@ -210,7 +210,17 @@ def test_a_store_that_its_superblock_stopped_opens_whole(old: Deployment) -> Non
         with config.open("a") as file:
             file.writelines(f'\n[[shards.{shard}.volumes]]\nname = "{name}"\nsize = "16MiB"\n'
                             for name in names)
-    old.launch()  # A standby copy may overflow sooner, so there may be no first image.
+
+    def has_layout(node: str) -> bool:
+        """Each of the two slots then names a volume twice."""
+        superblock = old.scratch / "data" / node / "shards" / shard / "superblock"
+        return superblock.read_bytes().count(names[-1].encode()) == 4
+
+    # A store that is made once the group has a config takes 4 bytes more a volume, and would stop
+    # before any write. The group has none until every node runs, and west-2 has no such store.
+    old.launch(but="west-2")
+    wait_until(lambda: all(map(has_layout, ["east-0", "east-1", "west-0", "west-1"])), "the stores")
+    old.start_node("west-2")
     wait_until(lambda: all("runs on the group's config" in log.read_text()
                            for log in old.scratch.glob("*-?.log")), "the group's config")
     wait_until(lambda: old.status("east")["serving"], "the east to serve")
