@@ -10,11 +10,14 @@
 namespace tidemark::fake {
 namespace {
 
-// While it lives, tasks that may run side by side run in a random order.
+// While it lives, tasks that may run side by side run in a random order, unless a test has a
+// team of its own.
 class Shuffler final : public env::Team {
  public:
-  explicit Shuffler(Random& random) : random_(random) { set_for_this_thread(this); }
-  ~Shuffler() override { set_for_this_thread(nullptr); }
+  explicit Shuffler(Random& random) : random_(random), before_(set_for_this_thread(this)) {
+    if (before_ != nullptr) set_for_this_thread(before_);
+  }
+  ~Shuffler() override { set_for_this_thread(before_); }
 
   void run(std::size_t count, std::size_t /*most_at_once*/,
            const std::function<void(std::size_t)>& task) override {
@@ -28,6 +31,7 @@ class Shuffler final : public env::Team {
 
  private:
   Random& random_;
+  Team* before_;
 };
 
 }  // namespace

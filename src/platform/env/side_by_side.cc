@@ -1,5 +1,6 @@
 #include "env/side_by_side.h"
 
+#include <utility>
 #include <vector>
 
 namespace tidemark::env {
@@ -7,7 +8,7 @@ namespace {
 thread_local Team* own_team = nullptr;
 }
 
-void Team::set_for_this_thread(Team* team) { own_team = team; }
+Team* Team::set_for_this_thread(Team* team) { return std::exchange(own_team, team); }
 
 void side_by_side(std::size_t count, std::size_t most_at_once,
                   const std::function<void(std::size_t)>& task) {

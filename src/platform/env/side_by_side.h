@@ -23,7 +23,7 @@ class Team {
   virtual void run(std::size_t count, std::size_t most_at_once,
                    const std::function<void(std::size_t)>& task) = 0;
 
-  static void set_for_this_thread(Team* team);  // May be null.
+  static Team* set_for_this_thread(Team* team);  // Gives the one before. Either may be null.
 };
 
 }  // namespace tidemark::env

@@ -134,9 +134,16 @@ std::uint64_t Applier::unshown_bytes() const {
 
 bool Applier::has_drained() const { return std::ranges::any_of(layers_, &Layer::has_drained); }
 
-bool Applier::is_pressed() const {
-  const Lsn may_leave = std::max({scheduled_, apply_limit_, spill_limit_});
-  return journal_.bulk(journal_.tail(), may_leave) > journal_.ring().capacity() / 4;
+std::uint64_t Applier::leaving_bytes() const {
+  return journal_.bulk(journal_.tail(), std::max({scheduled_, apply_limit_, spill_limit_}));
+}
+
+bool Applier::is_pressed() const { return leaving_bytes() > journal_.ring().capacity() / 4; }
+
+// A busy store's checkpoint begins at a quarter, however quick the disk, and writes are slowed from
+// a half. A store that may divert has no clients. See journal/decisions/when-to-hurry.md.
+bool Applier::needs_whole_disk() const {
+  return may_divert_ ? is_pressed() : leaving_bytes() > journal_.ring().capacity() / 8 * 3;
 }
 
 std::uint64_t Applier::work_done() const {

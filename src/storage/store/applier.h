@@ -64,6 +64,8 @@ class Applier {
   std::uint64_t drained_bytes() const { return drained_bytes_; }
   // The journal is filling up with records that may leave it.
   bool is_pressed() const;
+  // The volumes should get all that the disk can do, though clients' writes then wait behind them.
+  bool needs_whole_disk() const;
   // It has lately applied long runs, as a copy of whole volumes writes them.
   bool is_copying() const { return copying_->is_set(); }
   Lsn wanted_in_memory_from() const;
@@ -135,6 +137,7 @@ class Applier {
 
   bool is_filling() const { return has_staging() && !layers_.back().manifest.is_draining(); }
   Lsn filling_from() const { return Lsn{layers_.back().manifest.before().lsn()}; }
+  std::uint64_t leaving_bytes() const;
   Stagings stagings() const;
   std::shared_ptr<Staging> next_to_drain() const;
   void add_layer(bool is_draining);

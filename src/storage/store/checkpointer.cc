@@ -12,7 +12,7 @@ constexpr Nanos kRetryPause = 100ms;
 constexpr std::uint64_t kSpaceForRetry = 1 * kMiB;
 
 // Only writing the checksums may be tried again.
-Status sync_files(Applier::Snapshot& snapshot, bool is_hurried) {
+Status sync_files(Applier::Snapshot& snapshot, const std::atomic<bool>& is_hurried) {
   for (auto& layer : snapshot.layers) TRY(as_final(layer.staging->sync(layer.taken)));
   return Volumes::make_durable(snapshot.volumes, is_hurried);
 }
@@ -67,7 +67,10 @@ bool Checkpointer::is_due() {
 }
 
 void Checkpointer::pump() {
-  writeback_.pump(applier_.is_pressed());
+  const bool needs_whole_disk = applier_.needs_whole_disk();
+  writeback_.pump(needs_whole_disk);
+  // A graft may come to wait for a checkpoint, and the volumes then have little to write.
+  is_hurried_ = needs_whole_disk || applier_.keeps_ready();
   worker_.hurry(applier_.is_pressed());
   if (is_busy_ || pause_->is_set() || applier_.is_running() || !is_due()) return;
   is_busy_ = true;
@@ -97,9 +100,7 @@ void Checkpointer::postpone(const Error& error) {
 
 void Checkpointer::sync(Applier::Snapshot snapshot) {
   const auto shared = std::make_shared<Applier::Snapshot>(std::move(snapshot));
-  // A graft may come to wait for it, and the volumes then have little to write.
-  const bool is_hurried = applier_.is_pressed() || applier_.keeps_ready();
-  worker_.compute([shared, is_hurried] { return sync_files(*shared, is_hurried); },
+  worker_.compute([this, shared] { return sync_files(*shared, is_hurried_); },
                   [this, shared](const Status& status) {
                     if (!status) return postpone(status.error());
                     save(shared);

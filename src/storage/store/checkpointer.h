@@ -2,6 +2,8 @@
 // snapshot, syncs on a worker of its own, then saves the superblock. Loop thread only.
 #pragma once
 
+#include <atomic>
+
 #include "store/applier.h"
 #include "store/superblock.h"
 #include "store/writeback.h"
@@ -44,6 +46,7 @@ class Checkpointer {
   std::uint64_t space_wanted_ = 0;
   std::unique_ptr<env::Timer> deadline_;
   std::unique_ptr<env::Timer> pause_;
+  std::atomic<bool> is_hurried_ = false;  // The worker reads it as it goes.
   Writeback writeback_;
   env::HurriedWorker worker_;
 };

@@ -17,18 +17,36 @@ constexpr std::uint64_t kMostRunsGivenUp = 1U << 16;  // In one checkpoint, as a
 
 NodeShare::Pool runs_in_node{kRunsInNode};
 
-// In no hurry, the kernel gets the pages a few at a time, and the journal's syncs hardly wait.
-Status sync_volumes(std::span<Part> parts, bool is_hurried) {
-  if (!is_hurried) {
-    for (const Part& part : parts) part.volume->write_back(false);
+// Takes one part at a time until `is_urgent` says yes, and then the rest side by side. Every part
+// has its turn, whichever fail.
+Status for_each(std::span<Part> parts, absl::FunctionRef<bool()> is_urgent,
+                absl::FunctionRef<Status(Part&)> work) {
+  Status first;
+  for (; !parts.empty() && !is_urgent(); parts = parts.subspan(1)) {
+    const Status status = work(parts.front());
+    if (first) first = status;
   }
-  return env::try_side_by_side(parts.size(), is_hurried ? kMostAtOnce : 1, [&](std::size_t index) {
-    Volume& volume = *parts[index].volume;
-    if (!parts[index].frozen.is_file_unsynced) return Status{};
-    if (Status whole = volume.check_length(); !whole) return as_final(whole);
-    if (!is_hurried) volume.file().start_writeback();  // Of what has been applied since.
-    return as_final(volume.file().sync());
-  });
+  const Status rest = env::try_side_by_side(parts.size(), kMostAtOnce,
+                                            [&](std::size_t index) { return work(parts[index]); });
+  return first ? rest : first;
+}
+
+// In no hurry, the kernel gets the pages a few at a time, and the journal's syncs hardly wait.
+Status sync_volume(const Part& part, bool is_hurried) {
+  Volume& volume = *part.volume;
+  if (!part.frozen.is_file_unsynced) return {};
+  if (Status whole = volume.check_length(); !whole) return as_final(whole);
+  if (!is_hurried) volume.file().start_writeback();  // Of what has been applied since.
+  return as_final(volume.file().sync());
+}
+
+Status sync_volumes(std::span<Part> parts, const std::atomic<bool>& is_hurried) {
+  for (const Part& part : parts) {
+    if (!is_hurried) part.volume->write_back(false);
+  }
+  return for_each(
+      parts, [&] { return is_hurried.load(); },
+      [&](const Part& part) { return sync_volume(part, is_hurried); });
 }
 
 Status write_tree(Part& part, bool is_hurried, SumTree::Buffering buffering) {
@@ -75,14 +93,15 @@ Result<SumLog::Recovered> SumKeeper::recover(const pb::SumLogPlace& place) {
 
 Status SumKeeper::make_durable_in_tree(Part& part) {
   merge_all(part);
-  TRY(sync_volumes({&part, 1}, true));
+  TRY(sync_volume(part, true));
   TRY(write_tree(part, true, SumTree::Buffering::kOnlyWhereBegun));
   TRY(sync_tree(part));
   part.volume->sums().commit(Sum{part.frozen.record.root()}, part.merged);
   return {};
 }
 
-Result<pb::SumLogPlace> SumKeeper::make_durable(std::span<Part> parts, bool is_hurried) {
+Result<pb::SumLogPlace> SumKeeper::make_durable(std::span<Part> parts,
+                                                const std::atomic<bool>& is_hurried) {
   TRY(sync_volumes(parts, is_hurried));
   plan(parts);
   TRY(merge(parts, is_hurried));
@@ -119,20 +138,19 @@ void SumKeeper::plan(std::span<Part> parts) {
 }
 
 // What a tree cannot take for now, as on a full disk, waits in the log, up to twice its bound.
-Status SumKeeper::merge(std::span<Part> parts, bool is_hurried) const {
-  const std::size_t at_once = is_hurried || is_full() ? kMostAtOnce : 1;
+Status SumKeeper::merge(std::span<Part> parts, const std::atomic<bool>& is_hurried) const {
+  const auto is_urgent = [&] { return is_hurried || is_full(); };
   using enum SumTree::Buffering;
   const bool is_pressed = (is_full() && !planner_.is_in_lull()) || BufferRehearsal::is_on();
   const auto buffering = is_pressed ? kEverywhere : kOnlyWhereBegun;
-  TRY(env::try_side_by_side(parts.size(), at_once, [&](std::size_t index) {
-    Status written = write_tree(parts[index], is_hurried, buffering);
+  TRY(for_each(parts, is_urgent, [&](Part& part) {
+    Status written = write_tree(part, is_hurried, buffering);
     if (written || logged_runs_ >= 2 * own_bound_) return written;
-    parts[index].merged = {};
-    parts[index].frozen.are_files_doubted = true;
+    part.merged = {};
+    part.frozen.are_files_doubted = true;
     return Status{};
   }));
-  return env::try_side_by_side(parts.size(), at_once,
-                               [&](std::size_t index) { return sync_tree(parts[index]); });
+  return for_each(parts, is_urgent, sync_tree);
 }
 
 Result<pb::SumLogPlace> SumKeeper::log(std::span<const Part> parts) {

@@ -25,8 +25,8 @@ class SumKeeper {
 
   Result<SumLog::Recovered> recover(const pb::SumLogPlace& place);
   // After ENOSPC or EAGAIN, freeze the volumes again. Otherwise the superblock must name the result
-  // and the records durably before the next call.
-  Result<pb::SumLogPlace> make_durable(std::span<Part> parts, bool is_hurried);
+  // and the records durably before the next call. Another thread may set `is_hurried` meanwhile.
+  Result<pb::SumLogPlace> make_durable(std::span<Part> parts, const std::atomic<bool>& is_hurried);
   // The same for a new volume, which the log has nothing of.
   static Status make_durable_in_tree(Part& part);
 
@@ -38,7 +38,7 @@ class SumKeeper {
 
  private:
   void plan(std::span<Part> parts);
-  Status merge(std::span<Part> parts, bool is_hurried) const;
+  Status merge(std::span<Part> parts, const std::atomic<bool>& is_hurried) const;
   Result<pb::SumLogPlace> log(std::span<const Part> parts);
 
   const env::Clock& clock_;

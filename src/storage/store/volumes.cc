@@ -220,7 +220,7 @@ Volumes::Snapshot Volumes::take_snapshot(const pb::IntentPlace& durable) {
   return snapshot;
 }
 
-Status Volumes::make_durable(Snapshot& snapshot, bool is_hurried) {
+Status Volumes::make_durable(Snapshot& snapshot, const std::atomic<bool>& is_hurried) {
   auto place = snapshot.keeper->make_durable(snapshot.changed, is_hurried);
   TRY(place);
   snapshot.sum_log = std::move(*place);

@@ -104,7 +104,7 @@ class Volumes final : public Image {
   // On the applier's worker.
   Snapshot take_snapshot(const pb::IntentPlace& durable);
   // On another. After ENOSPC or EAGAIN, take a new snapshot.
-  static Status make_durable(Snapshot& snapshot, bool is_hurried);
+  static Status make_durable(Snapshot& snapshot, const std::atomic<bool>& is_hurried);
   static void describe(const Snapshot& snapshot, pb::Superblock& superblock);
 
  private:
