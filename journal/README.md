@@ -107,6 +107,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Who gives the site-wide answer](decisions/watch.md)
 - [A way back that destroys nothing](decisions/way-back.md)
 - [What a restarted site may believe](decisions/what-a-restarted-site-may-believe.md)
+- [When a checkpoint hurries](decisions/when-to-hurry.md)
 - [Who may write when a name has two users](decisions/who-may-write.md)
 - [Background work and a full machine](decisions/yielding.md)
 
@@ -381,6 +382,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N24: a dead source's databases were not called down](bugs/n24-dead-source-looks-served.md)
 - [N25: a database on two hosts was started on both](bugs/n25-split-database-on-both-hosts.md)
 - [N26: exit 0 with wrong or lost output](bugs/n26-exit-zero-without-the-output.md)
+- [A busy host's checkpoints held up its writes (N260)](bugs/n260-every-checkpoint-hurried.md)
 - [N27: `doctor` checked an outdated file](bugs/n27-doctor-checks-the-file.md)
 - [N30: a proxy's checks swamped the HTTP port](bugs/n30-checks-swamp-the-http-port.md)
 - [N339: a drain kept a database stopped that was handed back](bugs/n339-drain-keeps-a-database-stopped.md)
