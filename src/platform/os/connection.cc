@@ -9,7 +9,10 @@ namespace tidemark::os {
 namespace {
 
 constexpr std::size_t kSliceBytes = 64 * kKiB;  // The most that the loop reads at a time.
-constexpr std::size_t kSmallBytes = 8 * kKiB;   // Cheaper to copy than to encrypt apart.
+// The same for a bulk connection. A busy loop has few turns, and the busiest shard's stream must
+// fit into those. So only a frame that is far larger than a live batch waits for a job.
+constexpr std::size_t kBulkSliceBytes = 512 * kKiB;
+constexpr std::size_t kSmallBytes = 8 * kKiB;  // Cheaper to copy than to encrypt apart.
 constexpr int kFramesOfStream = 4;  // Within one read delay. A question and its sequel are fewer.
 constexpr std::size_t kFrameCostBytes = kKiB;  // Counts tiny frames against a slice too.
 
@@ -215,6 +218,8 @@ void Connection::read_slice() {
   const std::weak_ptr alive = alive_;
   FrameParser& parser = *parser_;
   is_read_due_ = false;
+  const std::size_t slice_bytes = bulk_ ? kBulkSliceBytes : kSliceBytes;
+  const std::size_t job_bytes = std::max(2 * kSliceBytes, slice_bytes / 2);
   for (std::size_t spent = 0; !loan_;) {
     if (parser.state() == FrameParser::State::kHasHeader) {
       is_paused_ = !owner_->admit(*this, parser.header());
@@ -234,8 +239,8 @@ void Connection::read_slice() {
       continue;
     }
     is_flooded_ |= spent >= kSliceBytes;
-    if (is_flooded_ && parser.space().size() >= 2 * kSliceBytes) return read_in_job();
-    if (spent >= kSliceBytes) return read_soon();
+    if (is_flooded_ && parser.space().size() >= job_bytes) return read_in_job();
+    if (spent >= slice_bytes) return read_soon();
     const auto count = tls_->read(parser.space());
     if (!count) return end(count.error());
     if (*count == 0) return wait_to_read();

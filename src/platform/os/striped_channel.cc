@@ -16,6 +16,9 @@ constexpr Nanos kShortestTick = 1ms;
 constexpr Nanos kPromptWait = 5ms;
 constexpr std::size_t kPromptStripes = 6;         // The rest are for a link too lossy for those.
 constexpr std::uint64_t kBatchBytes = 64 * kKiB;  // Small messages that waited go out together.
+// So do a bulk channel's, while TCP can send them promptly. Each write is a job and two turns of
+// the loop, and a stream that got one for each message would fall behind when the loop is busy.
+constexpr std::uint64_t kPromptBatchBytes = 1 * kMiB;
 
 }  // namespace
 
@@ -178,12 +181,17 @@ void StripedChannel::write_to(Stripe& stripe) {
   if (stripe.introduction != introduction()) introduce(stripe, FrameKind::kWelcome);
   std::uint64_t bytes = 0;
   std::uint64_t framing = 0;
+  const auto may_take = [&](std::uint64_t total) {
+    return total <= kBatchBytes ||
+           (hello_.bulk() && backlog_ticks_ == 0 && total <= kPromptBatchBytes &&
+            stripe.connection->flow().wait_for(total) <= kPromptWait);
+  };
   do {
     bytes += size_of(queue_.front());
     framing += FrameHeader::kBytes;
     stripe.connection->enqueue({FrameKind::kMessage, next_number_++, std::move(queue_.front())});
     queue_.pop_front();
-  } while (!queue_.empty() && bytes + framing + size_of(queue_.front()) <= kBatchBytes);
+  } while (!queue_.empty() && may_take(bytes + framing + size_of(queue_.front())));
   queue_bytes_ -= bytes;
   late_bytes_ += bytes;
   stripe.connection->flush();

@@ -1,4 +1,5 @@
 #include <random>
+#include <set>
 #include <thread>
 
 #include "os/tests/fixture.h"
@@ -111,6 +112,48 @@ TEST_F(Channel, StripesKeepTheDiallersOrder) {
 TEST_F(Channel, StripesKeepTheAcceptorsOrder) {
   dial("a", "b", kBulk);
   stripe_from(callee_, caller_);
+}
+
+// A standby's busy loop has fewer turns than its busiest shard has batches.
+class BusyStream : public NetworkTest {
+ protected:
+  static constexpr std::size_t kBatches = 7;
+
+  void SetUp() override {
+    start("a");
+    start("b");
+    dial("a", "b", kBulk);
+    ASSERT_TRUE(passes_a_message());
+    callee_.received.clear();
+    paused_ = "b";
+    for (std::size_t sent = 0; sent < kBatches; ++sent) {
+      caller_.channel->send({"", Bytes(130 * kKiB, 'x')});
+    }
+  }
+};
+
+TEST_F(BusyStream, BatchesThatWaitedLeaveInOneJob) {
+  std::set<std::uint64_t> queued;
+  std::unique_ptr<env::Timer> each_turn = loops_.at("a")->timer([&] {
+    queued.insert(caller_.channel->queued_bytes());
+    each_turn->set(0ns);
+  });
+  each_turn->set(0ns);
+  ASSERT_TRUE(run_until([&] { return queued.contains(0); }));
+  EXPECT_LE(queued.size(), 3);
+}
+
+TEST_F(BusyStream, SeveralBatchesAreReadInOneTurn) {
+  ASSERT_TRUE(run_until([&] { return caller_.channel->queued_bytes() == 0; }));
+  std::size_t in_this_turn = 0;
+  std::size_t most_in_a_turn = 0;
+  callee_.after_message = [&] {
+    most_in_a_turn = std::max(most_in_a_turn, ++in_this_turn);
+    loops_.at("b")->post([&] { in_this_turn = 0; });
+  };
+  paused_.clear();
+  ASSERT_TRUE(run_until([&] { return callee_.received.size() == kBatches; }));
+  EXPECT_GE(most_in_a_turn, 2);
 }
 
 TEST_F(Channel, LargeMessagesCrossOnOneConnectionAndAnswerEachOther) {
