@@ -63,9 +63,9 @@ void Checkup::run(Callback<Condition> done) {
     if (!std::exchange(member.has_answered, false)) {
       member.connection = std::make_unique<Connection>(io_, member.address, credentials_);
     }
-    member.connection->post(
-        {"/v3/maintenance/status", "{}"},
-        round_.guard([this, &member](const auto& reply) { on_reply(member, reply); }));
+    member.connection->post(status_request(), round_.guard([this, &member](const auto& reply) {
+      on_reply(member, reply);
+    }));
   }
 }
 

@@ -12,6 +12,9 @@ namespace tidemark::etcd {
 namespace {
 
 constexpr const char* kRoot = "/tidemark/";
+// A client that writes this often commits cuts, and looks for etcd's leader.
+constexpr std::uint64_t kSwapsBeforeALook = 64;
+constexpr std::uint64_t kSwapsBetweenLooks = 1024;
 
 bool says_key_moved(const std::string& reply) {
   const auto revision = parse_swap(reply);
@@ -52,6 +55,8 @@ class Client final : public env::Etcd {
       if (revision && *revision) trim_history_if_due(**revision);
       done(revision);
     };
+    if (++swaps_ % kSwapsBetweenLooks == kSwapsBeforeALook) look_for_the_leader();
+    if (found_leader_) members().prefer(*std::exchange(found_leader_, std::nullopt));
     members().submit(
         {swap_request(prefix_ + key, expected, value), std::move(on_reply), says_key_moved});
   }
@@ -93,6 +98,17 @@ class Client final : public env::Etcd {
       members_.emplace_back(io_, site_.etcd, credentials_);
     }
     return members_.back();
+  }
+
+  // A follower passes each write on to the leader, which adds a round trip to the lag. Members are
+  // asked apart from the writes, so that a silent one delays none.
+  void look_for_the_leader() {
+    for (std::size_t member = 0; member < count_members(); ++member) {
+      auto on_reply = [this, address = address_of(member)](const Result<std::string>& status) {
+        if (status && says_it_leads(*status)) found_leader_ = address;
+      };
+      only(address_of(member)).submit({status_request(), std::move(on_reply)});
+    }
   }
 
   void read_one(Request request, const std::string& key, Callback<Result<env::Entry>> done) {
@@ -141,6 +157,8 @@ class Client final : public env::Etcd {
   std::map<std::string, Members> each_member_;  // By address.
   std::string prefix_;
   Options options_;
+  std::uint64_t swaps_ = 0;
+  std::optional<config::Address> found_leader_;  // Until the next swap goes there.
 };
 
 }  // namespace

@@ -132,6 +132,15 @@ Request compaction_request(env::Revision oldest_kept) {
   return {"/v3/kv/compaction", json{{"revision", encode(oldest_kept)}}.dump()};
 }
 
+Request status_request() { return {"/v3/maintenance/status", "{}"}; }
+
+bool says_it_leads(const std::string& status) {
+  const auto leads = parse(status, [](const json& root, env::Revision) -> Result<bool> {
+    return root.at("leader") == root.at("header").at("member_id");
+  });
+  return leads.value_or(false);
+}
+
 Request date_request(const std::string& key) {
   Request request = get_request(key);
   request.wants = Request::Wants::kDate;

@@ -33,6 +33,9 @@ Result<bool> parse_other_keys(const std::string& reply);
 
 Request compaction_request(env::Revision oldest_kept);
 
+Request status_request();
+bool says_it_leads(const std::string& status);
+
 Request date_request(const std::string& key);
 Result<Nanos> parse_date(const std::string& reply);  // Since 1970.
 

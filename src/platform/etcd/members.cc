@@ -163,6 +163,11 @@ void Members::submit(Job job) {
   start_waiting_jobs();
 }
 
+void Members::prefer(const config::Address& member) {
+  const auto found = std::ranges::find(members_, member, &Member::address);
+  if (found != members_.end()) preferred_ = found - members_.begin();
+}
+
 // Waiting jobs need no timer: the calls ahead of them have earlier deadlines.
 void Members::start_waiting_jobs() {
   for (; !waiting_.empty() && calls_.size() < kMaxCalls; waiting_.pop_front()) {

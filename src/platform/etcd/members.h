@@ -34,6 +34,7 @@ class Members {
   ~Members();
 
   void submit(Job job);
+  void prefer(const config::Address& member);  // The next request goes there first.
 
  private:
   class Call;

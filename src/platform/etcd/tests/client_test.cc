@@ -67,10 +67,21 @@ class EtcdClient : public testing::Test {
     }
   }
 
-  Result<std::string> post(const Request& request) {
+  Result<std::string> post(const Request& request, std::size_t member = 0) {
     const config::Config& config = cluster_->config();
-    Connection connection(io_, config.sites.at("a").etcd[0], {config.tls_dir, "a1"});
+    Connection connection(io_, config.sites.at("a").etcd[member], {config.tls_dir, "a1"});
     return await<std::string>([&](auto done) { connection.post(request, done); });
+  }
+
+  // The line of its metrics that counts its transactions. Empty if no member leads.
+  std::string leaders_transactions() {
+    for (std::size_t member = 0; member < 3; ++member) {
+      if (!says_it_leads(post(status_request(), member).value_or(""))) continue;
+      const std::string metrics = post({kMetricsPath}, member).value();
+      const std::size_t at = metrics.find(R"(grpc_server_started_total{grpc_method="Txn")");
+      return metrics.substr(at, metrics.find('\n', at) - at);
+    }
+    return "";
   }
 
   bool remembers(int revision) {
@@ -178,6 +189,22 @@ TEST_F(EtcdClient, RidesOutTheDeathOrPauseOfEachMember) {
     cluster_->start(member);
   }
   EXPECT_EQ(read("k").value, "killed 2");
+}
+
+TEST_F(EtcdClient, ABusyWriterFindsTheLeaderWhereverItBegins) {
+  start(3);
+  config::Config config = cluster_->config();
+  for (int turn = 0; turn < 3; ++turn) {
+    std::ranges::rotate(config.sites.at("a").etcd, config.sites.at("a").etcd.begin() + 1);
+    client_ = connect(io_, config, "a", "a1").value();
+    bool has_found_it = false;
+    for (int round = 0; round < 40 && !has_found_it; ++round) {
+      const std::string before = leaders_transactions();
+      for (int swap = 0; swap < 40; ++swap) write("k", fmt::format("{} {} {}", turn, round, swap));
+      has_found_it = leaders_transactions() != before;
+    }
+    EXPECT_TRUE(has_found_it) << turn;
+  }
 }
 
 TEST_F(EtcdClient, ASlowWriteIsNeverTakenForALostRace) {
