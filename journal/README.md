@@ -9,6 +9,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The audit](decisions/audit.md)
 - [The chain of cycles by reference](decisions/backlog-chain.md)
 - [Bounded time or a barrier](decisions/barrier-cut.md)
+- [The busiest host on a slow network](decisions/busiest-host.md)
 - [Changed blocks, and backups made of them](decisions/changed-blocks.md)
 - [Chaos on real processes](decisions/chaos.md)
 - [The checker and its load](decisions/checker.md)

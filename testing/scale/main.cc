@@ -2,6 +2,7 @@
 #include <CLI/CLI.hpp>
 #include <cstdio>
 
+#include "scale/busiest.h"
 #include "scale/model.h"
 
 namespace tidemark::scale {
@@ -30,6 +31,24 @@ bool print_row(const Plan& plan) {
   return verdict.out_of_order == 0 && verdict.understated == 0;
 }
 
+int print_busiest(BusiestPlan plan, const std::vector<std::uint64_t>& seeds) {
+  fmt::print(
+      "| Seed | Since due: p50, p99, most (ms) | Since sent | Round trip | Frames/s |\n"
+      "|---|---|---|---|---|\n");
+  const auto cell = [](const std::vector<Nanos>& sorted) {
+    return fmt::format("{:.1f}, {:.1f}, {:.0f}", ms_at(sorted, 0.5), ms_at(sorted, 0.99),
+                       ms_at(sorted, 1));
+  };
+  for (const std::uint64_t seed : seeds) {
+    plan.seed = seed;
+    const Result<BusiestFigures> figures = run(plan);
+    if (!figures) return fmt::print(stderr, "{}\n", figures.error().message), 1;
+    fmt::print("| {} | {} | {} | {} | {:.0f} |\n", seed, cell(figures->since_due),
+               cell(figures->since_sent), cell(figures->round_trips), figures->frames_per_second);
+  }
+  return 0;
+}
+
 int run_command(int count, char** words) {
   CLI::App app("Measures the lag of large sites in simulated time, and checks their cuts.");
   Plan plan;
@@ -49,7 +68,16 @@ int run_command(int count, char** words) {
   app.add_option("--period-ms", period_ms, "Between cuts")->check(CLI::Range(1, 10'000));
   app.add_option("--pause-every", pause_gap_s, "Seconds between the pauses of each machine");
   app.add_flag("!--no-mirrors", plan.has_mirrors, "Answer writes from the host's own disk");
+  BusiestPlan busiest;
+  CLI::App* alone =
+      app.add_subcommand("busiest", "One host's writes, from a client of fixed depth");
+  alone->add_option("--rate", busiest.writes_per_second)->check(CLI::Range(100, 1 << 20));
+  alone->add_option("--depth", busiest.depth)->check(CLI::PositiveNumber);
+  alone->add_option("--bytes", busiest.write_bytes)->check(CLI::Range(512, 1 << 20));
+  alone->add_option("--slowness", busiest.slowness, "Of its network")->check(CLI::PositiveNumber);
   CLI11_PARSE(app, count, words);
+  busiest.length = seconds * 1s;
+  if (alone->parsed()) return print_busiest(busiest, seeds);
   plan.cut_period = period_ms * 1ms;
   plan.length = seconds * 1s;
   plan.pause_gap = pause_gap_s * 1s;

@@ -32,6 +32,7 @@ class LaneCarrier {
   virtual void open_lane(LaneEvents events) = 0;
   virtual void send_frame(ByteView head, ByteView body) = 0;
   virtual void stop_answering() = 0;
+  virtual bool is_in_a_crowd() const = 0;
 
  protected:
   ~LaneCarrier() = default;
@@ -50,6 +51,8 @@ class Lane {
   void send_frame(ByteView head, ByteView body);
   // When this or the destructor returns, `respond` is not running and never will again.
   void stop_answering();
+  // The nodes of this machine queue for its cores, so more frames would only slow the answers.
+  bool is_in_a_crowd() const { return carrier_ != nullptr && carrier_->is_in_a_crowd(); }
 
  private:
   void take_frame(const Message& message);

@@ -46,6 +46,7 @@ class StripedChannel final : public env::Channel,
   void open_lane(env::LaneEvents events) override;
   void send_frame(ByteView head, ByteView body) override;
   void stop_answering() override;
+  bool is_in_a_crowd() const override { return transport_.reactor.is_in_rounds(); }
 
  private:
   struct Stripe {

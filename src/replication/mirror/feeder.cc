@@ -13,6 +13,9 @@ constexpr Nanos kBackstop = 2ms;
 constexpr int kFramesInAnExchange = 4;  // At most.
 constexpr Nanos kLeastGapBetweenFrames = 400us;
 constexpr std::uint64_t kBatchBytes = 128 * kKiB;  // So that the smallest journal still has them.
+constexpr Nanos kSlowExchange = 1ms;
+constexpr std::uint64_t kSmallBatchBytes = 16 * kKiB;
+constexpr Nanos kLeastGapBetweenBatches = 250us;
 
 void smooth(Nanos& usual, Nanos last) { usual += (std::min(last, kLongestCounted) - usual) / 16; }
 
@@ -26,7 +29,8 @@ Feeder::Feeder(env::Env env, RunSource& source, cut::Budget& budget, Callback<> 
       budget_(budget),
       usual_gap_(kLongestCounted),
       on_silence_(std::move(on_silence)),
-      timer_(env.loop.timer([this] { on_timer(); })) {}
+      timer_(env.loop.timer([this] { on_timer(); })),
+      gap_timer_(env.loop.timer([this] { feed(); })) {}
 
 void Feeder::feed() {
   if (Link* first = foremost()) {
@@ -35,6 +39,7 @@ void Feeder::feed() {
     end_exchange();
   }
   is_key_changing() ? ask_all() : send_batches();
+  if (exchange_ && is_network_slow()) send_small_batches();
 }
 
 void Feeder::feed_soon() {
@@ -81,6 +86,11 @@ bool Feeder::is_key_changing() const {
   return live > 1 && !targets_.named.empty() && (settled < live || targets_.named.size() > live);
 }
 
+bool Feeder::is_network_slow() const {
+  return usual_exchange_ >= kSlowExchange &&
+         std::ranges::none_of(targets_.others, &Link::is_in_a_crowd);
+}
+
 Nanos Feeder::gap_between_frames() const {
   return std::max(usual_exchange_ / kFramesInAnExchange, kLeastGapBetweenFrames);
 }
@@ -123,6 +133,9 @@ void Feeder::exchange_with(Link& first) {
   } else if (now >= exchange_->sends_more_at && first.sent() < head) {
     exchange_->sends_more_at = now + gap_between_frames();
     ask(first);
+  } else if (first.sent() < head && !gap_timer_->is_set() && is_network_slow()) {
+    // A client that has used its depth sends nothing more, so no other event need come.
+    gap_timer_->set(exchange_->sends_more_at - now);
   }
   // Until the disk has a write, the end of that is an event to come, and an answer is of no use.
   if (!has_a_read && first.end() >= durable) return;
@@ -167,6 +180,16 @@ void Feeder::send_batches() {
     if (link->unsent_bytes() > most_unsent) link->pump();
   }
   if (targets_.own && targets_.own->unsent_bytes() > most_unsent) targets_.own->pump();
+}
+
+void Feeder::send_small_batches() {
+  const Nanos now = clock_.steady();
+  if (now < next_small_batch_) return;
+  for (const auto& link : targets_.others) {
+    if (!link->is_live() || link->unsent_bytes() < kSmallBatchBytes) continue;
+    link->pump();
+    next_small_batch_ = now + kLeastGapBetweenBatches;
+  }
 }
 
 }  // namespace tidemark::mirror

@@ -5,6 +5,9 @@
 // busy. A slow exchange takes a few more frames along, or each write would wait for two. The other
 // gets records in batches, and is asked at once only if the first is late.
 //
+// On a slow network the nodes wait, and frames are cheap. Batches are then small and go to both, so
+// a busy shard's write takes the quicker of two round trips. See journal/decisions/busiest-host.md.
+//
 // It decides only how soon an answer comes. Which answers count is takeover/guard.h's to say.
 #pragma once
 
@@ -49,11 +52,13 @@ class Feeder {
   Link* foremost() const;
   Round vouched() const;
   bool is_key_changing() const;
+  bool is_network_slow() const;
   Nanos gap_between_frames() const;
   void exchange_with(Link& first);
   static void ask(Link& link);
   void ask_all();
   void send_batches();
+  void send_small_batches();
   void on_timer();
   void end_exchange();
   std::uint64_t acks() const;
@@ -75,6 +80,8 @@ class Feeder {
   Headway headway_;
   Stopwatch stopwatch_;
   std::unique_ptr<env::Timer> timer_;
+  std::unique_ptr<env::Timer> gap_timer_;  // Ends the gap between two frames.
+  Nanos next_small_batch_{};
   bool is_feed_posted_ = false;
   Lifetime lifetime_;
 };

@@ -71,6 +71,7 @@ class Link {
   bool is_open() const { return lane_ != nullptr; }
   // It is open, and the neighbour neither complains nor leaves it unanswered.
   bool is_sound() const;
+  bool is_in_a_crowd() const { return is_open() && lane_->is_in_a_crowd(); }
   bool is_late() const { return unanswered_ticks() > 1; }
   bool is_beyond_recovery() const { return !is_open() || !complaint_.empty(); }
   // Nobody has fenced the tail, and nobody can.

@@ -99,6 +99,69 @@ TEST(Messages, OnASlowNetworkAWriteWaitsForOneRoundTripAndStillSharesItsFrame) {
   site.network().tap([](const auto&, const auto&) {});
 }
 
+// One client, whose host has a quick disk and has learned that its network is slow.
+class SlowNetwork {
+ public:
+  static constexpr Nanos kRoundTrip = 4ms;
+
+  Status start() {
+    TRY(site_.start_mirrored());
+    site_.traffic().stop();
+    site_.network().inside_sites().delay = {kRoundTrip / 2, kRoundTrip / 2};
+    writer_ = site_.leader() + 1;
+    for (int next = 0; next < 3; ++next) neighbour(next).timing() = {.slow_job_chance = 0};
+    site_.run_for(1s);
+    for (int count = 0; count < 100; ++count) write(512, 2 * kRoundTrip);
+    took_.clear();
+    return {};
+  }
+
+  fake::Machine& neighbour(int next) { return site_.machine(host(writer_ + next)); }
+
+  void write(std::uint64_t bytes, Nanos pause) {
+    site_.client(writer_).write(
+        {1, writes_++ % 16 * bytes, bytes}, false,
+        [this, sent = site_.world().now()] { took_.push_back(site_.world().now() - sent); });
+    site_.run_for(pause);
+  }
+
+  std::vector<Nanos> times() {
+    site_.run_for(3 * kRoundTrip);
+    std::ranges::sort(took_);
+    return took_;
+  }
+
+ private:
+  Site site_{20};
+  int writer_ = 0;
+  std::uint64_t writes_ = 0;
+  std::vector<Nanos> took_;
+};
+
+TEST(Messages, OnASlowNetworkAClientsLastWriteDoesNotWaitForTheAnswerToItsFirst) {
+  SlowNetwork slow;
+  ASSERT_OK(slow.start());
+  for (int pair = 0; pair < 50; ++pair) {
+    slow.write(512, 100us);
+    slow.write(512, 3 * SlowNetwork::kRoundTrip);
+  }
+  const std::vector<Nanos> took = slow.times();
+  ASSERT_EQ(took.size(), 100);
+  EXPECT_LT(took[90], SlowNetwork::kRoundTrip * 3 / 2);
+}
+
+TEST(Messages, OnASlowNetworkABusyShardsWritesTakeTheQuickerOfTwoRoundTrips) {
+  for (const int next : {1, 2}) {
+    SlowNetwork slow;
+    ASSERT_OK(slow.start());
+    slow.neighbour(next).pause();
+    for (int count = 0; count < 6; ++count) slow.write(8 * kKiB, 300us);
+    const std::vector<Nanos> took = slow.times();
+    ASSERT_EQ(took.size(), 6);
+    EXPECT_LT(took[4], SlowNetwork::kRoundTrip * 5 / 4);
+  }
+}
+
 TEST(Messages, ANeighbourThatHangsCostsAWriteUnderThreeMilliseconds) {
   for (const int neighbour : {1, 2}) {
     Site site(17);
