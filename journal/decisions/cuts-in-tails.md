@@ -46,12 +46,13 @@ P1 needs each shard's content at a committed cut to be its journal up to the pos
 
 1. **Nobody else places it.** The owner tells only cuts that its gate has completed, with the name and position that its own sender would use. A neighbour stores them, and a stand-in only repeats them.
 2. **Every seal includes it.** A cut's position is at most `answerable()`, and a seal is at least that.
-3. **The position is of this history.** It travels with its incarnation, and an incarnation never forks. A cut counts only if that is the incarnation which the seal ends, and the key's own list of runs agrees.
+3. **The position is of this history.** It travels with its incarnation, and an incarnation never forks. A cut counts only if the key's own list of runs has that incarnation at that position. A stand-in names only those of the sealed run.
    So a position that a power cut or a restore gave to other records cannot pass. The standby checks the same against the mandate.
 4. **The content is exact.** A batch names the cut only when the copy's position equals it, and no content there is newer (`newest`). The standby works the position out itself, from the vouchers.
 5. **It needs no look at the key.** `SealWatch` checks the seal around each cut that a stand-in places, since the owner might be back and answering. The owner's cuts are facts about the past, which no later write changes.
 6. **It is not damaged on the way.** The owner makes a checksum of each, and whoever names it checks that. A neighbour that lies could forge one. So could a stand-in before, which any node can become.
-7. **Numbers do not matter for safety.** A commit goes by a cut's identity. One that is out of order is left out.
+7. **A stand-in's cuts are facts too.** It tells the tails only those that `SealWatch` has passed, which it would have sent to the standby. An owner takes none under a void key.
+8. **Numbers do not matter for safety.** A commit goes by a cut's identity. One that is out of order is left out.
 
 | Rule | Without it |
 |---|---|
@@ -69,6 +70,8 @@ All are new fields. No version changes.
 |---|---|
 | A ping | `cuts`: the anchors that this tail has not been told. `lowest_cut`: earlier ones may go. |
 | A saved tail, and the answer to a fence | `cuts`: at most 4,096, thinned by trailing zero bits as on every shard |
+| From a stand-in | `more_cuts`, once the neighbour has said `takes_cuts` |
+| A fetch | `fetch_bytes` |
 | Each cut | Its name, an incarnation, an lsn, and an XXH3 of those |
 
 ## Peers of 0.3.0
@@ -76,26 +79,57 @@ All are new fields. No version changes.
 | Of 0.3.0 | What happens |
 |---|---|
 | The owner | It tells no cuts. Its backlog is one cycle, as before. |
-| A neighbour | It ignores them. One newer neighbour is enough for the cuts. It drops a tail once the heir has unsealed, and the heir goes on from the other, or else by reference. |
+| A neighbour | It ignores them. It is told no stand-in's cuts, and gives 256 KiB a fetch. One newer neighbour is enough for the cuts. It drops a tail once the heir has unsealed, and the heir goes on from the other, or else by reference. |
 | The leader or the heir | It ignores the cuts, as before. |
 | The standby | Nothing changes for it. It always took a stand-in's cut at any position in the mandate's run. |
 | A node that goes back to it | It reads a saved tail, and leaves the cuts alone. |
 
 ## What is built
 
-| Part | State |
+| Part | Where |
 |---|---|
-| The owner tells its anchors, the neighbours keep and save them, and a stand-in ships cycle by cycle (`mirror/tail_cuts.h`, `TailShipper`) | In the product. That is all that a group without local copies needs. A stand-in now fences the tails even if the standby has all records, and waits up to 0.5 s for them. |
-| The heir ships the old tails | [A patch](../../experiments/cuts-in-tails/README.md), with its figures. Until it is in, a handover still costs the cuts that the stand-in had not shipped: `KnownBug.AHandoverKeepsTheCutsOfABacklog`. |
+| The owner tells its anchors, and the neighbours keep and save them. | `mirror/tail_cuts.h` |
+| A stand-in ships cycle by cycle, and leaves its own anchors with the tails. It fences them even if the standby has all records, and waits up to 0.5 s for them. | `TailShipper` |
+| An heir takes the cuts before it unseals, and ships the tails and the trail in front of its spool. | `TailLegacy`, `backlog/legacy.h`, `Outbox::inherit` |
+| An owner that returns to its seal takes the cuts too. Else the time that it was away is one cycle. | The same |
+| A neighbour keeps a fenced tail while somebody reads it, and there is room. | `TailKeeper::sweep` |
+
+### What each part gains
+
+| Rule | Measured by | Without | With |
+|---|---|---|---|
+| `an-heir-ships-the-old-tails` | The longest time with no commit. Four real hosts, a burst at twice the cap, one lost at a lag of 15 s. With no fault it is 1 to 4 s. | Until the backlog has crossed | 10 to 11 s |
+| `tails-keep-a-stand-ins-cuts`, on top of that | The same | 10 to 11 s | 5 to 7 s, and the lag peaks no higher than with no fault |
+| The same | `Legacy.HasTheStandInsCutsToo`, in simulated time | 11.6 s | 5.8 s |
+| `an-owner-takes-its-cuts-back` | `BacklogCuts.OfAStandInOutlastTheOwnersReturn` | 11.1 s | Under 6 s |
+| `an-heir-reads-the-trail` | `Legacy.ReachesBackPastTheOwnersRestart` | 15.6 s | 3.6 s |
+| `an-heir-fetches-long-parts` | A simulated backlog of about 45 MB, with a round trip of 9 ms inside the site | 1.6 s, in 174 fetches | 0.66 s, in 64 |
+
+One random run in 25 first loses a host in a backlog of 20 to 30 s (`--with backlog-loss`), and allows 12 s with no commit. The longest of 24 such runs took 6.6 s. Without the heir's rule, one of the first six fails.
+
+### What it costs
+
+- A handover, or a start under a seal, waits for one exchange with the neighbours. That is 0.2 s if one of them is away.
+- The neighbours keep a lost host's tails until its backlog has crossed.
+- An heir checks the records' checksums, but not their vouchers: it does not keep the old owner's secret. A neighbour that lies could make the standby differ from the heir.
+- Only writes of the same mebibyte fold, where the spool folds up to eight.
+
+### What failed
+
+| Idea | Why not |
+|---|---|
+| Close the heir's cycle by reference at the seal, so that its own cuts outlast the loss of the tails | Its first channel rewinds the chain, which merges all closed cycles. The scenario gave 16 s with no commit either way, and old content was saved for nothing. |
+| Keep several fetches of 256 KiB in flight | A part ends where its piece does, so the next position is not known. A neighbour caches one piece, and would read it once for each. |
+
+The first patch for the heir sat in `experiments/` for want of a review. With it, one random run had a write wait over 1 s for checkpoints, in a burst of three journals. That seed now means another run, and passes.
+The same burst took 106 to 320 ms at an heir with the old tails, 58 to 342 ms at one without, and 110 to 394 ms with no handover, in six runs each. So the tails are unlikely to be the cause, which is not known.
 
 ## The steps that are left
 
-1. Put the patch in, with the whole suite and a tester. `Outbox::inherit` needs the outbox's limit to be at the seal, and does nothing otherwise.
-2. **Keep the stand-in's own cuts.** Those from the seal to the heir's first are lost with it, so about 7 s of writes are one cycle. At twice the link's rate that is the 10 to 11 s that the patch measured,
-   against 1 s with no fault: right at the limit. The stand-in could tell the fenced tails the anchors that `SealWatch` has passed. A neighbour must first say that it takes them, since one of 0.3.0 hangs up. That would also cover a change of leader.
-3. **Cuts of earlier runs.** If the owner restarted in the backlog, a stand-in ships what came before as one cycle, since its mandate is for the last run. An heir needs no mandate, but reads no trail yet.
-4. **An heir that restarts** loses the old tails. Its key could name them, as a trail does.
-5. **A planned stop or move** names no tails once the standby has all records. An idle host's cuts from an outage are then lost.
-6. **Tails that rest on the local copy** do not reach back to the standby, so that part has no cuts.
-7. A stand-in ships uncompressed, and fetches 256 KiB a round trip. So does the heir's reader. Neither has been measured at full size.
-8. Give the simulator's random runs hosts that are lost in a long backlog, with a bound on the time between commits.
+1. **An heir that restarts** loses the old tails, and so does the next heir. Its key could name them, as a trail does.
+2. **A planned stop or move** names no tails once the standby has all records. An idle host's cuts from an outage are then lost.
+3. **Tails that rest on the local copy** do not reach back to the standby, so that part has no cuts.
+4. **A standby that holds half of a cycle by reference** takes no spans, so an heir goes on by reference. A stand-in that has sent it a record has cured that.
+5. **A stand-in** ships what came before the owner's last restart as one cycle, since its mandate is for the last run. It also ships uncompressed, and fetches 256 KiB a round trip. With local copies it lasts only seconds.
+6. From the owner's last ping to the stand-in's first cut there are none: 1.5 to 3 s of writes are one cycle.
+7. None of this has been measured at full size.

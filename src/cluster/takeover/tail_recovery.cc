@@ -4,14 +4,25 @@
 #include "mirror/trail.h"
 #include "notes/note_client.h"
 #include "ship/voucher.h"
+#include "takeover/tail_legacy.h"
 
 namespace tidemark::takeover {
 namespace {
+
 constexpr Nanos kRetryDelay = 200ms;
 constexpr Nanos kSyncWait = 5ms;
 constexpr Nanos kPatience = 1s;
 constexpr Nanos kStandInsTurn = 400ms;
 constexpr Nanos kPatienceWithLostTails = 10s;
+
+bool leaves_a_legacy(const mirror::ShardKey& key, std::uint64_t epoch) {
+  if (key.epoch() != epoch || key.is_void() || key.tails().empty()) return false;
+  return key.state() == mirror::ShardKey::HANDING_OVER
+             ? rule_holds("an-heir-ships-the-old-tails")
+             : key.state() == mirror::ShardKey::SEALED &&
+                   rule_holds("an-owner-takes-its-cuts-back");
+}
+
 }  // namespace
 
 TailRecovery::TailRecovery(env::Env env, store::Store& store, const std::string& folder,
@@ -24,6 +35,8 @@ TailRecovery::TailRecovery(env::Env env, store::Store& store, const std::string&
       key_(env.etcd, mirror::key_of(terms_.shard), mirror::kVersion),
       timer_(env.loop.timer([this] { collector_ ? collect() : read(); })),
       last_secret_(env, folder, terms_.secret, [this] { read(); }) {}
+
+TailRecovery::~TailRecovery() = default;
 
 bool TailRecovery::is_own(const mirror::ShardKey& key) const {
   return wire::same(mirror::owner_in(key, terms_.epoch.number()), owner());
@@ -58,6 +71,11 @@ void TailRecovery::on_key() {
   last_run_ = store_.position(store_.head()).incarnation;
   if (lacks_sealed_records() && shard_key.durable().incarnation() != last_run_)
     return accuse("etcd");
+  // Once an heir has unsealed, the neighbours keep only the tails that it is reading.
+  if (!legacy_ && is_own(shard_key) && leaves_a_legacy(shard_key, terms_.epoch.number())) {
+    legacy_ = std::make_unique<TailLegacy>(env_, shard_key, open_volumes(), [this] { on_key(); });
+    return;
+  }
   const mirror::ShardKey sought = lacks_sealed_records() ? shard_key : tails_to_collect();
   if (sought.tails().empty() && !lacks_sealed_records()) return claim();
   patient_until_ = env_.clock.steady() + kPatience;
@@ -246,6 +264,8 @@ std::optional<env::Entry> TailRecovery::standing_seal() const {
   return key_.value().state() == mirror::ShardKey::SEALED ? std::optional(key_.entry())
                                                           : std::nullopt;
 }
+
+std::unique_ptr<TailLegacy> TailRecovery::take_legacy() { return std::move(legacy_); }
 
 void TailRecovery::come_home() {
   finish();

@@ -9,6 +9,7 @@
 //   HANDING_OVER, or an earlier owner's | needs nothing
 //   a later owner's                     | gives up, once the voters have decided that
 //
+// From the tails of its own seal, or one that it inherits, it first takes the cuts: tail_legacy.h.
 // etcd may have forgotten a takeover, so it also gets what is in the fenced tails of its peers.
 // The new key keeps the last one's tails on its trail. A disk that lacks what it had once made
 // durable leaves the key alone.
@@ -25,6 +26,8 @@
 #include "wire/register.h"
 
 namespace tidemark::takeover {
+
+class TailLegacy;
 
 class TailRecovery {
  public:
@@ -44,11 +47,13 @@ class TailRecovery {
   // `peers` are the site's nodes. A neighbour that is none of them has left with its copy.
   TailRecovery(env::Env env, store::Store& store, const std::string& folder, ship::Terms terms,
                std::vector<std::string> peers, Events events);
+  ~TailRecovery();
 
   void on_store_progress();
   const std::string& etcd_problem() const { return key_.problem(); }
   std::string problem() const;
   std::optional<env::Entry> standing_seal() const;  // Once it is home.
+  std::unique_ptr<TailLegacy> take_legacy();  // The same. Null unless it found a seal with tails.
 
  private:
   const wire::Owner& owner() const { return wire::last_move(terms_.epoch, terms_.shard); }
@@ -75,6 +80,7 @@ class TailRecovery {
   Events events_;
   wire::Register<mirror::ShardKey> key_;
   std::unique_ptr<mirror::Collector> collector_;
+  std::unique_ptr<TailLegacy> legacy_;
   std::uint64_t last_run_ = 0;  // The incarnation of the disk's last record.
   Nanos patient_until_{};
   std::optional<Nanos> stranded_at_;

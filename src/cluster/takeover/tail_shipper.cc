@@ -23,6 +23,11 @@ ship::Terms with_mandate(ship::Terms terms, const mirror::ShardKey& seal) {
   return terms;
 }
 
+// A copy takes a stand-in's cuts only in the run for which that has the owner's mandate.
+Lsn first_of_the_mandate(const mirror::ShardKey& seal) {
+  return seal.trail().run_ends().empty() ? Lsn{} : Lsn{seal.trail().run_ends(0).lsn()} + 1;
+}
+
 }  // namespace
 
 TailShipper::TailShipper(env::Env env, const ship::Terms& terms, mirror::ShardKey seal, Route route,
@@ -74,7 +79,8 @@ bool TailShipper::awaits_owners_cuts() const {
 // The owner may have left content in the copy that is newer than its position.
 const cut::CompleteCut* TailShipper::next_cut() const {
   const Lsn newest{rule_holds("no-tails-cut-under-newer-content") ? sent_->newest().lsn() : 0};
-  const auto* owners = owners_cuts_.first_from(std::max(position(), newest), sent_->next_cut());
+  const auto* owners = owners_cuts_.first_from(
+      std::max({position(), newest, first_of_the_mandate(seal_)}), sent_->next_cut());
   return owners != nullptr || position() < end() ? owners
                                                  : cuts_.first_from(end(), sent_->next_cut());
 }
@@ -88,6 +94,8 @@ void TailShipper::aim_at(std::vector<std::string> nodes) {
 
 void TailShipper::add_cuts(const std::vector<cut::CompleteCut>& cuts) {
   for (const cut::CompleteCut& cut : cuts) cuts_.add(cut);
+  // An heir or the next stand-in may be the one who gets as far as the seal.
+  if (takes_cuts_ && rule_holds("tails-keep-a-stand-ins-cuts")) collector_->tell_cuts(seal_, cuts_);
   pump();
 }
 

@@ -63,6 +63,7 @@ void Collector::on_message(Neighbour& neighbour, const env::Message& message) {
   neighbour.is_lost = !reply->has_tail();
   neighbour.problem = neighbour.is_lost ? "has lost its copy" : "";
   if (reply->has_tail()) neighbour.fenced = std::move(*tail);
+  if (reply->takes_cuts()) neighbour.next_cut = 0;
   events_.on_change();
 }
 
@@ -75,6 +76,7 @@ void Collector::on_close(Neighbour& neighbour, const Error& reason) {
   if (neighbour.is_lost) return;
   neighbour.fenced.reset();
   neighbour.asked.reset();
+  neighbour.next_cut.reset();
   neighbour.problem = fmt::format("cannot hand over its copy ({})", reason.message);
   events_.on_change();
 }
@@ -119,6 +121,16 @@ void Collector::add_cuts(const ShardKey& seal, ship::CutList& cuts) const {
   }
 }
 
+void Collector::tell_cuts(const ShardKey& seal, const ship::CutList& cuts) {
+  for (Neighbour& neighbour : neighbours_) {
+    if (!neighbour.next_cut) continue;
+    proto::ToKeeper request;
+    request.set_more_cuts(true);
+    neighbour.next_cut = tell_cuts_at(seal, cuts, *neighbour.next_cut, request);
+    if (!request.cuts().empty()) neighbour.dialer->send(wire::pack(request));
+  }
+}
+
 std::string Collector::problem() const {
   for (const Neighbour& neighbour : neighbours_) {
     if (neighbour.problem.empty()) continue;
@@ -127,7 +139,7 @@ std::string Collector::problem() const {
   return "";
 }
 
-bool Collector::fetch(Lsn from) {
+bool Collector::fetch(Lsn from, std::uint64_t bytes) {
   if (std::ranges::any_of(neighbours_, [](const auto& one) { return one.asked.has_value(); })) {
     return true;
   }
@@ -135,6 +147,7 @@ bool Collector::fetch(Lsn from) {
     if (!holds(neighbour.fenced, from)) continue;
     proto::ToKeeper request;
     request.set_fetch_from(std::to_underlying(from));
+    request.set_fetch_bytes(bytes);
     neighbour.dialer->send(wire::pack(request));
     neighbour.asked = from;
     return true;

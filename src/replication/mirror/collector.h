@@ -33,12 +33,14 @@ class Collector {
   std::optional<Lsn> begin() const;  // The earliest.
   Lsn end_from(Lsn from) const;      // How far they hold every record from there on.
   void add_cuts(const ShardKey& seal, ship::CutList& cuts) const;  // As take_cuts() does.
+  // Gives the tails those of a stand-in's anchors that they lack, if their neighbours take any.
+  void tell_cuts(const ShardKey& seal, const ship::CutList& cuts);
   // Which neighbour is missing, and why. Empty if none is.
   std::string problem() const;
 
   // Asks for some records that begin at `from`, unless a fetch is under way. False if no
-  // neighbour that has answered holds them.
-  bool fetch(Lsn from);
+  // neighbour that has answered holds them. With no `bytes`, the neighbour chooses how many.
+  bool fetch(Lsn from, std::uint64_t bytes = 0);
 
  private:
   struct Neighbour {
@@ -48,6 +50,7 @@ class Collector {
     std::optional<proto::Tail> fenced;
     std::string problem = "has not answered";
     std::optional<Lsn> asked;
+    std::optional<std::uint64_t> next_cut;  // To tell it on this channel, if it takes any.
   };
 
   void on_message(Neighbour& neighbour, const env::Message& message);

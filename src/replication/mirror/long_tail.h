@@ -46,7 +46,8 @@ class LongTail {
   // Starts to move about `bytes` to a file, if it has that many.
   void put_away(std::uint64_t bytes);
   void fence_under(const proto::ShardKey& key) { newest_->fence_under(key); }  // Before save().
-  void note_cuts(const proto::ToKeeper& ping) { keep_cuts(ping, newest_->cuts()); }  // The same.
+  // Not during save(). Those that come after it are only in memory.
+  void note_cuts(const proto::ToKeeper& ping) { keep_cuts(ping, newest_->cuts()); }
   void check_space();
   // Starts to sync the pieces that have been written. `syncer` outlives this, and is not the worker
   // that writes them: a slow sync would keep the next pieces in memory.

@@ -25,15 +25,12 @@ void drop_if(TailCuts& cuts, const auto& is_dropped) {
   cuts.erase(std::remove_if(cuts.begin(), cuts.end(), by_number), cuts.end());
 }
 
-}  // namespace
-
-std::uint64_t tell_cuts(const ship::CutList& cuts, const store::Store& store, std::uint64_t next,
-                        proto::ToKeeper& ping) {
-  ping.set_lowest_cut(cuts.next_number(Lsn{}, 0));
+std::uint64_t add_anchors(const ship::CutList& cuts, std::uint64_t next, const auto& run_at,
+                          proto::ToKeeper& request) {
   while (const cut::CompleteCut* anchor = cuts.first_anchor_from(Lsn{}, next)) {
-    proto::TailCut& told = *ping.add_cuts();
+    proto::TailCut& told = *request.add_cuts();
     *told.mutable_name() = wire::name_of(anchor->cut);
-    told.mutable_position()->set_incarnation(store.position(anchor->lsn).incarnation);
+    told.mutable_position()->set_incarnation(run_at(anchor->lsn));
     told.mutable_position()->set_lsn(std::to_underlying(anchor->lsn));
     told.set_checksum(checksum_of(told));
     next = anchor->cut.number + 1;
@@ -41,8 +38,24 @@ std::uint64_t tell_cuts(const ship::CutList& cuts, const store::Store& store, st
   return next;
 }
 
+}  // namespace
+
+std::uint64_t tell_cuts(const ship::CutList& cuts, const store::Store& store, std::uint64_t next,
+                        proto::ToKeeper& ping) {
+  ping.set_lowest_cut(cuts.next_number(Lsn{}, 0));
+  return add_anchors(cuts, next, [&](Lsn lsn) { return store.position(lsn).incarnation; }, ping);
+}
+
+std::uint64_t tell_cuts_at(const ShardKey& seal, const ship::CutList& cuts, std::uint64_t next,
+                           proto::ToKeeper& request) {
+  return add_anchors(cuts, next, [&](Lsn lsn) { return incarnation_at(seal, lsn); }, request);
+}
+
 void keep_cuts(const proto::ToKeeper& ping, TailCuts& kept) {
-  kept.MergeFrom(ping.cuts());
+  // A stand-in tells all of its cuts again on each channel.
+  for (const proto::TailCut& cut : ping.cuts()) {
+    if (kept.empty() || cut.name().number() > kept.rbegin()->name().number()) *kept.Add() = cut;
+  }
   drop_if(kept, [&](std::uint64_t number) { return number < ping.lowest_cut(); });
   if (kept.size() <= kMostCuts) return;
   for (std::uint64_t stride = 2; kept.size() > kMostCuts / 4 * 3; stride *= 2) {
@@ -51,15 +64,13 @@ void keep_cuts(const proto::ToKeeper& ping, TailCuts& kept) {
 }
 
 void take_cuts(const TailCuts& kept, const ShardKey& seal, ship::CutList& cuts) {
-  const std::uint64_t run = seal.durable().incarnation();
   for (const proto::TailCut& cut : kept) {
     const Lsn lsn{cut.position().lsn()};
     const bool is_sound = cut.checksum() == checksum_of(cut) || !rule_holds("check-a-tails-cuts");
-    // A copy takes a stand-in's cuts only in the run for which it has the owner's mandate.
-    const bool is_of_the_run = cut.position().incarnation() == run &&
-                               incarnation_at(seal, lsn) == run && lsn <= Lsn{seal.end()};
+    const bool is_in_history =
+        cut.position().incarnation() == incarnation_at(seal, lsn) && lsn <= Lsn{seal.end()};
     const bool is_next = cut.name().number() > cuts.last_number() && cuts.count_from(lsn + 1) == 0;
-    if (!is_sound || !is_of_the_run || !is_next) continue;
+    if (!is_sound || !is_in_history || !is_next) continue;
     cuts.add({.cut = wire::cut_of(cut.name()), .lsn = lsn, .not_before = ship::kUndated});
   }
 }

@@ -24,6 +24,7 @@ constexpr std::uint64_t kMostFencedMemoryBytes = kMaxMemoryBytes / 4 * 3;  // Pa
 constexpr std::uint64_t kPiecesPerAmpleMemory = 12;
 constexpr std::uint64_t kMostFenceMarginBytes = 16 * kMiB;
 constexpr std::uint64_t kPartBytes = 256 * kKiB;
+constexpr std::uint64_t kMostPartBytes = kMiB;
 constexpr Nanos kSweepInterval = 1s;
 constexpr Nanos kLoadInterval = 100ms;
 constexpr Nanos kShortestSilence = 450ms;
@@ -203,8 +204,8 @@ void TailKeeper::on_request(wire::CallerId caller, const proto::ToKeeper& reques
 }
 
 Status TailKeeper::serve(wire::CallerId caller, const proto::ToKeeper& request) {
-  const bool is_writing =
-      !request.has_fence() && !request.has_fetch_from() && !request.has_release();
+  const bool is_writing = !request.has_fence() && !request.has_fetch_from() &&
+                          !request.has_release() && !request.has_more_cuts();
   if (is_writing) TRY(ledger_.check_disk());
   if (is_writing) pulse_.keep_going();
   const auto known = tail_of_.find(caller);
@@ -225,10 +226,16 @@ Status TailKeeper::serve(wire::CallerId caller, const proto::ToKeeper& request) 
   if (kept == tails_.end()) return fail("the tail is no longer needed");
   const bool is_writer = kept->second.writer == caller;
   if (is_writer && request.has_ping()) return answer_ping(kept->second, request);
-  if (!request.has_fetch_from() || (!is_writer && kept->second.place != Kept::kSaved)) {
+  const bool is_saved = kept->second.place == Kept::kSaved;
+  if (is_saved && request.has_more_cuts()) {
+    kept->second.tail->note_cuts(request);
+    return {};
+  }
+  if (!request.has_fetch_from() || (!is_writer && !is_saved)) {
     return fail("a message came out of turn");
   }
-  kept->second.tail->fetch(Lsn{request.fetch_from()}, kPartBytes,
+  kept->second.tail->fetch(Lsn{request.fetch_from()},
+                           std::clamp(request.fetch_bytes(), kPartBytes, kMostPartBytes),
                            [this, caller](const Result<proto::Tail>& part) {
                              part ? send_part(caller, *part) : refuse(caller, part.error());
                            });
@@ -385,6 +392,7 @@ void TailKeeper::on_saved(std::uint64_t id, const Status& saved) {
 void TailKeeper::send_part(wire::CallerId caller, const proto::Tail& part) {
   proto::FromKeeper answer;
   answer.set_has_tail(true);
+  answer.set_takes_cuts(true);
   callers_.send(caller, wire::pack(answer, part.SerializeAsString()));
 }
 
@@ -460,7 +468,11 @@ void TailKeeper::sweep() {
           const auto kept = tails_.find(id);
           if (kept == tails_.end() || is_needed(kept->second.tail->summary(), key->shard_key))
             return;
-          if (!is_on_trail(id, key->shard_key) || !has_room_for(*kept->second.tail)) drop(id);
+          // An heir ships from the tails of the owner before it, which its key does not name.
+          const bool is_read =
+              std::ranges::any_of(tail_of_, [id](const auto& one) { return one.second == id; });
+          const bool is_of_use = is_read || is_on_trail(id, key->shard_key);
+          if (!is_of_use || !has_room_for(*kept->second.tail)) drop(id);
         }));
   }
 }

@@ -64,6 +64,16 @@ void Outbox::recover_spool() {
   apply_spooled();
 }
 
+void Outbox::inherit(std::unique_ptr<backlog::Legacy> legacy, const CutList& cuts) {
+  while (const auto* cut = cuts.first_from(Lsn{}, cuts_.last_number() + 1)) {
+    if (cut->lsn > store_.head() || cuts_.count_from(cut->lsn + 1) != 0) break;
+    cuts_.add(*cut);
+    gate_.raise_number(cut->cut.number);
+  }
+  const bool has_records = legacy->begin() < legacy->end();
+  if (has_records && limit_ == legacy->end() && spool_->empty()) spool_->inherit(std::move(legacy));
+}
+
 void Outbox::set_space(std::uint64_t save_bytes, std::uint64_t spool_bytes) {
   spool_->set_max_bytes(spool_bytes);
   run_job(limit_, [=](backlog::Chain& chain, store::Image&) { chain.set_save_bytes(save_bytes); },

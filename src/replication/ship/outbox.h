@@ -40,6 +40,8 @@ class Outbox {
   // About how much is left for a reader that has all up to `exact`.
   std::uint64_t bytes_after(Lsn exact, bool owes_marked) const;
 
+  // Takes what a seal's tails hold, to be shipped first. Call it before the shard joins the cuts.
+  void inherit(std::unique_ptr<backlog::Legacy> legacy, const CutList& cuts);
   void set_space(std::uint64_t save_bytes, std::uint64_t spool_bytes);
   // Call when the store has made progress. `sent` is how far a connected sender has read.
   void make_room(std::optional<Lsn> sent);

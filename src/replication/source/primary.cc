@@ -9,6 +9,7 @@
 #include "ship/voucher.h"
 #include "source/backlog_status.h"
 #include "status/problem_code.h"
+#include "takeover/tail_legacy.h"
 #include "wire/record.h"
 
 namespace tidemark::source {
@@ -205,6 +206,10 @@ void Primary::on_home() {
           [this](const wire::Epoch& later) { events_.on_higher_epoch(later); },
           [this] { return gate_.answerable(); }, [this] { events_.on_claimed(); }});
   guard_->set_cuts(outbox_->cuts());
+  if (auto legacy = start_check_->take_legacy()) {
+    const ship::CutList cuts = legacy->cuts();
+    outbox_->inherit(std::move(legacy), cuts);
+  }
   if (const auto seal = start_check_->standing_seal()) guard_->begin_under(*seal);
 }
 

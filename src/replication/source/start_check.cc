@@ -6,6 +6,7 @@
 
 #include "base/rules.h"
 #include "status/problem_code.h"
+#include "takeover/tail_legacy.h"
 
 namespace tidemark::source {
 namespace {
@@ -276,6 +277,10 @@ mirror::proto::Note StartCheck::note_of(Lsn lsn) const {
   note.set_epoch(options_.terms.epoch.number());
   *note.mutable_position() = ship::to_wire(store_.position(lsn));
   return note;
+}
+
+std::unique_ptr<takeover::TailLegacy> StartCheck::take_legacy() {
+  return tail_recovery_ ? tail_recovery_->take_legacy() : nullptr;
 }
 
 std::optional<env::Entry> StartCheck::standing_seal() const {

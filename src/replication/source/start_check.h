@@ -76,7 +76,9 @@ class StartCheck {
   void accuse(const std::string& who);  // They have met a position that the disk lacks.
   void note_the_end() { etcd_.note_the_end(); }
   bool note_the_stop() { return etcd_.note_the_stop(); }
-  std::optional<env::Entry> standing_seal() const;  // As in takeover::TailRecovery.
+  // These two are as in takeover::TailRecovery.
+  std::optional<env::Entry> standing_seal() const;
+  std::unique_ptr<takeover::TailLegacy> take_legacy();
   status::Problem problem() const;
   bool is_new() const { return is_new_; }  // The standby has said that no disk has begun it.
   bool has_started_unheard() const;        // By its copies in the other site.

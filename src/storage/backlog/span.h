@@ -58,4 +58,6 @@ class Span {
   std::uint64_t data_bytes_ = 0;
 };
 
+using Spans = std::vector<std::shared_ptr<const Span>>;
+
 }  // namespace tidemark::backlog

@@ -44,7 +44,7 @@ Spool::Spool(env::Env env, store::Store& store, std::shared_ptr<SpoolFiles> file
 }
 
 std::uint64_t Spool::disk_bytes() const {
-  if (empty()) return 0;
+  if (entries_.empty()) return 0;
   return entries_.back().next().stored.offset - entries_.front().stored.offset +
          entries_.size() * SpoolFiles::kEntryBytes;
 }
@@ -55,8 +55,10 @@ std::deque<SpoolEntry>::const_iterator Spool::entry_after(Lsn lsn) const {
 
 std::uint64_t Spool::data_bytes_after(Lsn lsn) const {
   const auto first = entry_after(lsn);
-  if (first == entries_.end()) return 0;
-  return entries_.back().next().data_bytes_before - first->next().data_bytes_before +
+  const std::uint64_t inherited =
+      legacy_ ? legacy_->end() - std::clamp(lsn, legacy_->begin(), legacy_->end()) : 0;
+  if (first == entries_.end()) return inherited;
+  return inherited + entries_.back().next().data_bytes_before - first->next().data_bytes_before +
          std::min(first->data_bytes, first->end - lsn);
 }
 
@@ -66,7 +68,7 @@ bool Spool::may_append(Lsn from) const {
 }
 
 void Spool::append(Lsn from, Lsn to, const StoredCut& cut, Callback<> done) {
-  SpoolEntry entry = empty() ? SpoolEntry{.begin = from} : entries_.back().next();
+  SpoolEntry entry = entries_.empty() ? SpoolEntry{.begin = from} : entries_.back().next();
   entry.end = to;
   entry.incarnation = store_.position(to).incarnation;
   entry.cut = cut;
@@ -99,13 +101,32 @@ void Spool::append(Lsn from, Lsn to, const StoredCut& cut, Callback<> done) {
           last_cut_number_ = std::max(last_cut_number_, written->cut.cut.number);
         } else {
           refuses_until_ = env_.clock.steady() + kRefusalPause;
-          if (empty()) free_released();
+          if (entries_.empty()) free_released();
         }
         done();
       });
 }
 
+void Spool::read_legacy(Lsn lsn, Callback<Spans> done) {
+  on_legacy_read_ = std::move(done);
+  legacy_->read(lsn, [this](Result<Spans> spans) {
+    if (spans) return std::exchange(on_legacy_read_, {})(std::move(*spans));
+    env_.log.warn("{}; they are read from the volumes instead", spans.error().message);
+    drop_legacy();
+  });
+}
+
+void Spool::drop_legacy() {
+  legacy_.reset();
+  if (!on_legacy_read_) return;
+  env_.loop.post(
+      lifetime_.guard([done = std::exchange(on_legacy_read_, {})]() mutable { done({}); }));
+}
+
 void Spool::read(Lsn lsn, Callback<Spans> done) {
+  if (legacy_ && holds_record_after(lsn) && lsn < legacy_->end()) {
+    return read_legacy(lsn, std::move(done));
+  }
   std::vector<SpoolEntry> wanted;
   if (holds_record_after(lsn)) {
     for (auto entry = entry_after(lsn); entry != entries_.end(); ++entry) {
@@ -133,6 +154,7 @@ void Spool::read(Lsn lsn, Callback<Spans> done) {
 }
 
 void Spool::release(Lsn delivered) {
+  if (legacy_ && delivered >= legacy_->end()) drop_legacy();
   const auto kept = entry_after(delivered);
   if (kept == entries_.begin()) return;
   entries_.erase(entries_.begin(), kept);
@@ -142,6 +164,7 @@ void Spool::release(Lsn delivered) {
 void Spool::drop() {
   ++drops_;
   refuses_until_ = env_.clock.steady() + kRefusalPause;
+  drop_legacy();
   entries_.clear();
   last_cut_number_ = 0;
   writer_->run([files = files_] { files->free_from({}); }, {});
@@ -149,9 +172,9 @@ void Spool::drop() {
 
 // An empty spool starts again at the beginning of its files, unless a span is on its way there.
 void Spool::free_released() {
-  if (empty() && !is_appending_)
+  if (entries_.empty() && !is_appending_)
     return writer_->run([files = files_] { files->free_from({}); }, {});
-  if (empty() || std::exchange(is_freeing_, true)) return;
+  if (entries_.empty() || std::exchange(is_freeing_, true)) return;
   writer_->run([files = files_, first = entries_.front()] { files->free_before(first); },
                [this] { is_freeing_ = false; });
 }

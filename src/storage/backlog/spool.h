@@ -5,13 +5,14 @@
 // of its cuts. That is how it gives its space back. Loop thread only; destroying it cancels it.
 #pragma once
 
+#include "backlog/legacy.h"
 #include "backlog/spool_files.h"
 
 namespace tidemark::backlog {
 
 class Spool {
  public:
-  using Spans = std::vector<std::shared_ptr<const Span>>;
+  using Spans = backlog::Spans;
 
   // Keeps what an earlier run left, as far as the store's history agrees.
   Spool(env::Env env, store::Store& store, std::shared_ptr<SpoolFiles> files,
@@ -23,9 +24,13 @@ class Spool {
   }
   void set_max_bytes(std::uint64_t bytes) { max_bytes_ = bytes; }
 
-  bool empty() const { return entries_.empty(); }
-  Lsn begin() const { return entries_.front().begin; }  // Neither if it is empty.
-  Lsn end() const { return entries_.back().end; }
+  // The spool must be empty. It then holds those records too, until the standby has them all.
+  void inherit(std::unique_ptr<Legacy> legacy) { legacy_ = std::move(legacy); }
+
+  bool empty() const { return entries_.empty() && !legacy_; }
+  // Neither if it is empty.
+  Lsn begin() const { return legacy_ ? legacy_->begin() : entries_.front().begin; }
+  Lsn end() const { return entries_.empty() ? legacy_->end() : entries_.back().end; }
   bool holds_record_after(Lsn lsn) const { return !empty() && begin() <= lsn && lsn < end(); }
   std::uint64_t last_cut_number() const { return last_cut_number_; }
   std::uint64_t disk_bytes() const;
@@ -49,11 +54,15 @@ class Spool {
  private:
   std::deque<SpoolEntry>::const_iterator entry_after(Lsn lsn) const;
   void free_released();
+  void read_legacy(Lsn lsn, Callback<Spans> done);
+  void drop_legacy();
 
   env::Env env_;
   store::Store& store_;
   std::shared_ptr<SpoolFiles> files_;
   std::uint64_t max_bytes_;
+  std::unique_ptr<Legacy> legacy_;  // It ends where the entries begin.
+  Callback<Spans> on_legacy_read_;
   std::deque<SpoolEntry> entries_;
   std::vector<std::pair<Lsn, StoredCut>> recovered_cuts_;
   std::uint64_t last_cut_number_ = 0;
@@ -63,6 +72,7 @@ class Spool {
   Nanos refuses_until_ = Nanos::min();
   std::unique_ptr<env::Worker> writer_;
   std::unique_ptr<env::Worker> reader_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tidemark::backlog

@@ -1,6 +1,7 @@
 // A group whose link is down until it has a backlog, and then drains that slowly.
 #pragma once
 
+#include "simulator/backlog_loss.h"
 #include "simulator/tests/scenario.h"
 
 namespace tidemark::simulator {
@@ -39,20 +40,7 @@ class BacklogRig : public Cluster {
     return world().etcd("east").get("leader").value == "east-2" ? "east-1" : "east-2";
   }
 
-  // The longest time with no commit of the whole image, until that is under 2 s behind.
-  Result<Nanos> drain() {
-    Nanos longest{};
-    Nanos moved_at = world().now();
-    std::uint64_t cut = oracle().whole_cut();
-    auto is_drained = [&] {
-      longest = std::max(longest, world().now() - moved_at);
-      if (std::exchange(cut, oracle().whole_cut()) != oracle().whole_cut())
-        moved_at = world().now();
-      return console("west").status().lag.value_or(1h) < 2s;
-    };
-    TRY(await("the backlog to drain", is_drained, 90s));
-    return longest;
-  }
+  Result<Nanos> drain() { return await_drain(*this); }
 };
 
 }  // namespace tidemark::simulator

@@ -48,6 +48,18 @@ TEST_F(BacklogCuts, OutlastAHostThatWroteNothing) {
   expect_steady_commits();
 }
 
+// an-owner-takes-its-cuts-back
+TEST_F(BacklogCuts, OfAStandInOutlastTheOwnersReturn) {
+  const std::string lost = rig.follower();
+  rig.write_without_the_link(2s);
+  rig.machine(lost).kill();
+  rig.write_without_the_link(15s);
+  rig.hosts().start(lost);
+  rig.run_for(2s);
+  rig.open_a_thin_link();
+  expect_steady_commits();
+}
+
 TEST_F(BacklogCuts, OfAnEarlierRunDoNotStopTheStandIn) {
   const std::string lost = rig.follower();
   rig.write_without_the_link(8s);
