@@ -65,6 +65,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [One unpacking, sync and ack for each cut](decisions/one-sync-a-cut.md)
 - [Writing volumes back at a steady pace](decisions/paced-writeback.md)
 - [Pacing: a busy link, a short queue, the oldest cycle first](decisions/pacing.md)
+- [A leader that stalls names its successor](decisions/passing-the-lead-on.md)
 - [The period of cuts](decisions/period-of-cuts.md)
 - [Applying as a pipeline](decisions/pipeline.md)
 - [Placement, and racks](decisions/placement.md)

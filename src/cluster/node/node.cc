@@ -113,9 +113,10 @@ Node::Node(env::Env env, const config::Config& config, const std::string& name,
     };
     membership_ = std::make_unique<site::Membership>(
         env, name, members(), stored_record_,
-        site::Membership::Events{[this] { on_record(); }, [this] { on_leader(); }, fill_report,
-                                 [this] { check_leading(); },
-                                 std::bind_front(&EpochGate::judge, &gate_)});
+        site::Membership::Events{
+            [this] { on_record(); }, [this] { on_leader(); }, fill_report,
+            [this] { check_leading(); }, std::bind_front(&EpochGate::judge, &gate_),
+            [this] { return source_ && !source_->station().absent_shards().empty(); }});
     etcd_watch_.emplace(env, config, name, *membership_);
     witness_.emplace(env, config, name, *membership_, began_empty_,
                      [this] { return source_ && source_->confirmation().has_word(); });

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/rules.h"
+#include "site/fitness.h"
 #include "wire/record.h"
 
 namespace tidemark::site {
@@ -88,9 +89,31 @@ void Coordinator::decide_soon() {
   }));
 }
 
-void Coordinator::beat(bool is_starved) {
+Followers Coordinator::followers_of(const std::string& leader) const {
+  Followers followers;
   for (const auto& [caller, report] : reports_) {
-    if (report.wants_beats()) callers_.send(caller, {.body = is_starved ? "starved" : ""});
+    const std::string& node = callers_.peer(caller).name;
+    if (node != leader && members_.nodes.contains(node)) followers.add(node, report);
+  }
+  return followers;
+}
+
+void Coordinator::retire_for(const std::string& successor) {
+  is_retired_ = true;
+  reach_timer_->cancel();
+  proto::Beat beat;
+  beat.set_successor(successor);
+  for (const auto& [caller, report] : reports_) {
+    if (report.wants_beats()) callers_.send(caller, {.body = beat.SerializeAsString()});
+  }
+}
+
+void Coordinator::beat(double usual_stalling, const std::string& likely_successor) {
+  proto::Beat beat;
+  for (const auto& [caller, report] : reports_) {
+    beat.set_likely_successor(report.has_fitness() ? likely_successor : "");
+    beat.set_stands_last(stalls_far_more(report.fitness().stalling(), usual_stalling));
+    if (report.wants_beats()) callers_.send(caller, {.body = beat.SerializeAsString()});
   }
 }
 
@@ -291,7 +314,7 @@ bool Coordinator::may_wait_for_newcomers() {
 }
 
 void Coordinator::decide() {
-  if (is_busy_ || !stored_.is_known() || is_stored_in_doubt_) return;
+  if (is_retired_ || is_busy_ || !stored_.is_known() || is_stored_in_doubt_) return;
   // An empty etcd has no old keys. If it is not a new one, the nodes' records show that.
   if (on_marked_ && is_break_the_first_ && found_no_record_)
     std::exchange(on_marked_, {})(is_inherited_);

@@ -20,6 +20,8 @@
 
 namespace tidemark::site {
 
+class Followers;
+
 inline constexpr const char* kService = "site";
 
 struct Members {
@@ -50,7 +52,10 @@ class Coordinator {
   // At a source: the standby takes `shard` out of its image after that cut.
   void note_detach(wire::ShardId shard, std::uint64_t cut);
 
-  void beat(bool is_starved);
+  Followers followers_of(const std::string& leader) const;
+  void beat(double usual_stalling, const std::string& likely_successor);
+  // Tells every node who leads now, and writes no more. Closing the channels could lose that news.
+  void retire_for(const std::string& successor);
 
   bool hears_from(const std::string& node) const;
   // Why etcd could not be used, the last time. Empty if it could.
@@ -99,6 +104,7 @@ class Coordinator {
   Callback<bool> on_marked_;   // Set while a break awaits its mark.
   bool is_break_the_first_ = false;
   bool is_busy_ = false;
+  bool is_retired_ = false;
   bool is_decision_posted_ = false;
   bool has_failed_ = false;
   Nanos next_warning_at_ = Nanos::min();

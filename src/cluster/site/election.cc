@@ -9,7 +9,6 @@ namespace {
 
 constexpr const char* kKey = "leader";
 constexpr Nanos kRewriteInterval = 100ms;
-constexpr Nanos kStarvedRewriteInterval = 600ms;
 constexpr Nanos kBeatInterval = 100ms;
 constexpr Nanos kBeatIntervalPerNode = 1ms;
 constexpr Nanos kStandbysSilence = 600ms;
@@ -18,6 +17,7 @@ constexpr Nanos kWatchfulInterval = 250ms;
 constexpr Nanos kWatchfulIntervalPerNode = 3ms;
 constexpr Nanos kAbstention = 2 * kTakeOverAfter;  // Starved followers wait all of that.
 constexpr Nanos kLongestSeizing = 2s;
+constexpr Nanos kLongestPassing = 1s;         // For a successor to take the key.
 constexpr Nanos kCalmIntervalPerNode = 20ms;  // Bounds etcd's load, however many nodes there are.
 // Every node calls a new leader at once. In a large site that can make it look silent or starved,
 // and its successor would fare no better.
@@ -50,10 +50,21 @@ void Election::look_soon() {
   timer_->set(Nanos(env_.loop.random() % (watchful_interval_ - kWatchfulInterval + 1ns).count()));
 }
 
-void Election::hear_beat(bool is_starved) {
-  if (is_starved) return suspect_leader();
+void Election::hear_beat(bool stands_last) {
+  stands_last_ = stands_last;
   silent_from_ =
       env_.clock.steady() + (is_standby_ ? kStandbysSilence : kEverydayStall) + 2 * beat_interval_;
+}
+
+void Election::hear_of_choice(const std::string& successor) {
+  const bool is_leaving = !pulse_timer_->is_set();
+  if (is_leaving || successor == leader_) return;
+  predecessor_ = leader_;
+  passes_until_ = env_.clock.steady() + kLongestPassing;
+  abstain_until_ = Nanos::min();
+  lifetime_.renew();  // A swap that etcd has yet to answer is older news.
+  timer_->set(successor == node_ ? 0ns : Nanos(env_.loop.random() % calm_interval_.count()));
+  learn(successor);
 }
 
 void Election::suspect_leader() {
@@ -74,7 +85,7 @@ void Election::pulse() {
   stalls_.note(now - pulse_set_at_, late, now);
   if (leader_ == node_) {
     set_pulse(beat_interval_);
-    return events_.on_beat(stalls_.is_starved(now));
+    return events_.on_beat();
   }
   if (now < silent_from_) return set_pulse(std::min(silent_from_ - now, beat_interval_ * 5 / 2));
   set_pulse(beat_interval_);
@@ -111,11 +122,6 @@ void Election::seize() {
 
 void Election::make_way() { abstain_until_ = env_.clock.steady() + kAbstention; }
 
-void Election::resign() {
-  make_way();
-  learn("");
-}
-
 void Election::leave(Callback<> done) {
   lifetime_.renew();
   timer_->cancel();
@@ -134,31 +140,46 @@ void Election::step() {
 }
 
 void Election::read() {
-  env_.etcd.get(kKey, lifetime_.guard([this](Result<env::Entry> entry) {
+  env_.etcd.get(kKey, lifetime_.guard([this, asked_at = env_.clock.steady()](auto entry) {
     note_etcd(entry.has_value());
-    if (!entry) return timer_->set(watchful_interval_);
-    const Nanos now = env_.clock.steady();
-    const bool moved = !changed_at_ || entry->revision != revision_;
-    if (moved) changed_at_ = now;
-    revision_ = entry->revision;
-    // Pleas and silence count only against the leader that they were about, once it has settled.
-    const bool may_oust =
-        entry->value == leader_ && now >= leader_settled_at_ && !stalls_.is_starved(now);
-    const bool is_eager = may_oust && now >= silent_from_;
-    const Nanos free_at = *changed_at_ + (is_eager ? 2 * beat_interval_ : kTakeOverAfter);
-    const bool is_free = entry->value.empty() || entry->value == node_ || now >= free_at ||
-                         (may_oust && now < seizes_until_);
-    if (is_free && now >= abstain_until_) return write();
-    if (entry->value == node_ && leader_.empty() && now < leader_settled_at_) {
-      // It has resigned, and the others would still give it time to settle.
-      env_.etcd.compare_and_swap(kKey, revision_, "", [](const auto&) {});
+    if (!entry) {
+      timer_->set(watchful_interval_);
+      if (std::exchange(read_time_, std::nullopt)) events_.on_look();
+      return;
     }
-    events_.on_look();
-    if (entry->value != leader_) learn(entry->value == node_ ? "" : entry->value);
-    is_watchful_ = now >= silent_from_;
-    const Nanos wait = is_watchful_ || !moved ? watchful_interval_ : calm_interval_;
-    timer_->set(is_eager && !is_free ? std::min(wait, free_at - now) : wait);
+    const Nanos took = env_.clock.steady() - asked_at;
+    read_time_ = (3 * read_time_.value_or(took) + took) / 4;
+    on_entry(*entry, asked_at);
   }));
+}
+
+void Election::on_entry(const env::Entry& entry, Nanos asked_at) {
+  const Nanos now = env_.clock.steady();
+  const bool moved = !changed_at_ || entry.revision != revision_;
+  if (moved) changed_at_ = now;
+  if (moved) free_since_.reset();
+  revision_ = entry.revision;
+  if (asked_at < passes_until_ && entry.value == predecessor_) {
+    return leader_ == node_ ? write() : timer_->set(watchful_interval_);
+  }
+  // Pleas and silence count only against the leader that they were about, once it has settled.
+  const bool may_oust =
+      entry.value == leader_ && now >= leader_settled_at_ && !stalls_.is_starved(now);
+  const bool is_eager = may_oust && now >= silent_from_;
+  const Nanos free_at = *changed_at_ + (is_eager ? 2 * beat_interval_ : kTakeOverAfter);
+  const bool is_free = entry.value.empty() || entry.value == node_ || now >= free_at ||
+                       (may_oust && now < seizes_until_);
+  if (is_free && now >= abstain_until_) {
+    free_since_ = free_since_.value_or(now);
+    const bool yields =
+        stands_last_ && entry.value != node_ && now < *free_since_ + 2 * watchful_interval_;
+    return yields ? timer_->set(watchful_interval_) : write();
+  }
+  events_.on_look();
+  if (entry.value != leader_) learn(entry.value == node_ ? "" : entry.value);
+  is_watchful_ = now >= silent_from_;
+  const Nanos wait = is_watchful_ || !moved ? watchful_interval_ : calm_interval_;
+  timer_->set(is_eager && !is_free ? std::min(wait, free_at - now) : wait);
 }
 
 void Election::write() {
@@ -169,7 +190,7 @@ void Election::write() {
     revision_ = **swapped;
     changed_at_ = env_.clock.steady();
     if (*changed_at_ >= abstain_until_) learn(node_);
-    timer_->set(stalls_.is_starved(*changed_at_) ? kStarvedRewriteInterval : kRewriteInterval);
+    timer_->set(kRewriteInterval);
   }));
 }
 
@@ -178,7 +199,7 @@ void Election::learn(const std::string& leader) {
   if (!leader_.empty()) leader_settled_at_ = env_.clock.steady() + time_to_settle_;
   leader_ = leader;
   seizes_until_ = Nanos::min();
-  hear_beat(false);
+  hear_beat(stands_last_);
   set_pulse(beat_interval_);
   events_.on_leader(leader_);
 }

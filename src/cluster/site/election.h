@@ -3,9 +3,8 @@
 // too. Nothing that is safe depends on there being only one leader, so a leader that cannot reach
 // etcd carries on until it hears of another.
 //
-// A starved leader says so in its beats and rewrites the key seldom, and a starved follower waits
-// the long while. So the key passes to a sound node if there is one, and otherwise stays where it
-// is.
+// A leader that should go names its successor. All nodes follow that one at once, and it takes the
+// key afterwards. If it does not, they return to the key's holder.
 #pragma once
 
 #include <string>
@@ -20,7 +19,7 @@ class Election {
   struct Events {
     Callback<const std::string&> on_leader;
     Callback<> on_look;  // It has read the key as a follower, at a pace that etcd bears from all.
-    Callback<bool /*is_starved*/> on_beat;  // It leads: tell the followers, for their hear_beat().
+    Callback<> on_beat;  // It leads: tell the followers, for their hear_beat().
   };
 
   Election(env::Env env, std::string node, std::size_t nodes_in_site, Events events);
@@ -28,7 +27,8 @@ class Election {
   void set_site_size(std::size_t nodes);
   // In a standby site a new leader costs next to nothing, so it is taken sooner.
   void set_standby(bool is_standby) { is_standby_ = is_standby; }
-  void hear_beat(bool is_starved);
+  void hear_beat(bool stands_last);
+  void hear_of_choice(const std::string& successor);  // From the leader.
   // The leader does not answer: look at the key now, and often.
   void suspect_leader();
   // A peer that has etcd follows `leader`. That counts only while this node lacks etcd.
@@ -37,12 +37,12 @@ class Election {
   bool lacks_etcd() const;                            // For longer than a stall.
   bool is_starved() const { return stalls_.is_starved(env_.clock.steady()); }
   bool is_stalling() const { return stalls_.is_stalling(); }
+  std::optional<Nanos> etcd_read_time() const { return read_time_; }  // Smoothed.
   // Takes the key from a leader that still rewrites it, unless this node is unfit to lead.
   void seize();
   // Lets another node take the key, and leads until one does: there may be none.
   void make_way();
-  // The same, but it stops leading at once.
-  void resign();
+  bool makes_way() const { return env_.clock.steady() < abstain_until_; }
   // Before the process ends: frees the key, so that no other node has to wait out its silence.
   void leave(Callback<> done);
 
@@ -52,6 +52,7 @@ class Election {
   void look_soon();
   void step();
   void read();
+  void on_entry(const env::Entry& entry, Nanos asked_at);
   void write();
   void note_etcd(bool has_answered);
   void learn(const std::string& leader);
@@ -66,12 +67,17 @@ class Election {
   std::string leader_;
   env::Revision revision_{};
   std::optional<Nanos> changed_at_;  // When `revision_` was first seen.
+  std::optional<Nanos> free_since_;  // When the key was first seen to be free, at that revision.
   Nanos abstain_until_ = Nanos::min();
   Nanos leader_settled_at_ = Nanos::min();
   Nanos seizes_until_ = Nanos::min();
+  std::string predecessor_;            // The last leader that named its successor.
+  Nanos passes_until_ = Nanos::min();  // For so long its name in the key is old news.
   std::optional<Nanos> etcd_fails_since_;
+  std::optional<Nanos> read_time_;
   Nanos silent_from_ = Nanos::max();
   bool is_standby_ = false;
+  bool stands_last_ = false;
   bool is_watchful_ = false;  // It has suspected the leader, and looks often.
   Stalls stalls_;
   Nanos pulse_set_at_{};

@@ -1,5 +1,7 @@
 #include "site/membership.h"
 
+#include "env/spare.h"
+#include "site/fitness.h"
 #include "site/hearsay.h"
 #include "site/patience.h"
 #include "wire/record.h"
@@ -12,6 +14,14 @@ constexpr Nanos kFreezeLength = 10s;
 // Nodes that vote in one round freeze within 4 s of each other, and an epoch spreads in under 1 s.
 constexpr Nanos kSureFreezeLength = 5s;
 constexpr Nanos kLongestReportDelay = 25ms;
+// After a stall of the whole site, the followers' news of theirs may only be waiting to be read.
+constexpr Nanos kTimeToReadReports = 500us;
+constexpr Nanos kTimeToRetire = 1s;
+constexpr Nanos kTimeToCallAheadPerNode = 10ms;
+constexpr std::size_t kChannelsToASourcesLeader = 4;
+// Of a whole site. A node has room for a few more callers that have sent no hello, for 10 s.
+constexpr std::size_t kMostSpares = 240;
+constexpr Nanos kSparesLife = 5s;
 
 env::ChannelOptions channel_for(const Members& members) {
   return {.silence_limit = std::max(kLongestStall, kSilencePerNode * std::ssize(members.nodes))};
@@ -35,20 +45,21 @@ Membership::Membership(env::Env env, std::string node, Members members, wire::Si
       record_(std::move(record)),
       events_(std::move(events)),
       report_timer_(env.loop.timer([this] { report(); })),
+      retired_timer_(env.loop.timer([this] { retired_.reset(); })),
       thaw_timer_(env.loop.timer([this] {
         if (std::exchange(is_frozen_, false)) leader_.redial(0ns);
       })),
+      resign_timer_(env.loop.timer([this] { resign_if_unfit(); })),
+      spares_timer_(env.loop.timer([this] { spares_.clear(); })),
+      stalls_(std::make_unique<StallMeter>(env, [this] { report(); })),
       leader_(
           env, kService, channel_for(members_),
           {[this] { report(); }, [this](const env::Message& message) { on_announcement(message); },
            [this](const Error&) { election_.suspect_leader(); }}),
       election_(env, node_, members_.nodes.size(),
                 {[this](const std::string& leader) { follow(leader); },
-                 [this] { keep_up_without_leader(); },
-                 [this](bool is_starved) {
-                   if (coordinator_) coordinator_->beat(is_starved);
-                   if (events_.on_beat && !election_.is_stalling()) events_.on_beat();
-                 }}),
+                 [this] { leader_.has_answered() ? report() : keep_up_without_leader(); },
+                 [this] { beat(); }}),
       hearsay_(std::make_unique<Hearsay>(env, node_, members_.nodes, election_, leader_)) {}
 
 Membership::~Membership() = default;
@@ -75,9 +86,13 @@ void Membership::set_members(Members members) {
 
 void Membership::follow(const std::string& leader) {
   elected_ = leader;
+  likely_successor_.clear();
+  resign_timer_->cancel();
   coordinator_.reset();
   if (leader == node_) {
     env_.log.info("leading site {}", members_.site);
+    retired_.reset();
+    stalls_->begin_term();
     if (!leader_.node().empty()) hearsay_->tell_predecessor(leader_.node());
     coordinator_ = std::make_unique<Coordinator>(
         env_, members_, record_, [this] { election_.make_way(); }, events_.judge);
@@ -86,9 +101,74 @@ void Membership::follow(const std::string& leader) {
   events_.on_leader();
 }
 
+void Membership::beat() {
+  if (!coordinator_) return;
+  const Nanos now = env_.clock.steady();
+  const Followers followers = coordinator_->followers_of(node_);
+  const double paid = stalls_->weigh(followers.usual_stalling());
+  const std::string likely =
+      paid >= 0.5 && is_unfit(followers) ? followers.fittest(likely_successor_) : "";
+  if (std::exchange(likely_successor_, likely) != likely) likely_since_ = now;
+  coordinator_->beat(followers.usual_stalling(), likely);
+  if (election_.makes_way()) return;
+  if (paid >= 1 && now >= likely_since_ + kTimeToCallAheadPerNode * std::ssize(members_.nodes)) {
+    resign_timer_->set(kTimeToReadReports);
+  }
+  if (events_.on_beat && !election_.is_stalling()) events_.on_beat();
+}
+
+bool Membership::is_unfit(const Followers& followers) {
+  return followers.would_lead_better(stalls_->stalling()) &&
+         (election_.is_stalling() || !events_.is_standing_in || !events_.is_standing_in());
+}
+
+void Membership::resign_if_unfit() {
+  const Followers followers = coordinator_->followers_of(node_);
+  if (!is_unfit(followers)) return;
+  env_.log.warn("giving up the lead: it stalls for {:.0f}% of the time, where {:.0f}% is usual",
+                100 * stalls_->stalling(), 100 * followers.usual_stalling());
+  resign();
+}
+
+// Handshakes are most of what a change of leader costs, so they are done under the old one.
+void Membership::call_ahead(const std::string& node) {
+  if (!spares_.empty() && spares_.front()->peer().name == node) return;
+  spares_.clear();
+  const bool is_standby = wire::role_of(record_, members_.site) == wire::Role::kStandby;
+  const std::size_t count =
+      std::min(is_standby ? 1 : kChannelsToASourcesLeader, kMostSpares / members_.nodes.size());
+  while (spares_.size() < count) {
+    spares_.push_back(env_.network.connect(node, env::kSpareService, {}, {}));
+  }
+  spares_timer_->set(kSparesLife);
+}
+
+void Membership::resign() {
+  if (!coordinator_) return;
+  const std::string successor = coordinator_->followers_of(node_).fittest(likely_successor_);
+  if (successor.empty()) return election_.make_way();
+  retired_ = std::move(coordinator_);
+  retired_->retire_for(successor);
+  retired_timer_->set(kTimeToRetire);
+  follow_successor(successor);
+}
+
+void Membership::follow_successor(const std::string& successor) {
+  stalls_->note_change();
+  election_.hear_of_choice(successor);
+}
+
+void Membership::on_beat(const Bytes& body) {
+  proto::Beat beat;
+  if (body == "starved" || !beat.ParseFromString(body)) return election_.suspect_leader();
+  if (members_.nodes.contains(beat.successor())) return follow_successor(beat.successor());
+  election_.hear_beat(beat.stands_last());
+  if (members_.nodes.contains(beat.likely_successor())) call_ahead(beat.likely_successor());
+}
+
 void Membership::on_announcement(const env::Message& message) {
   election_.set_standby(wire::role_of(record_, members_.site) == wire::Role::kStandby);
-  if (message.head.empty()) return election_.hear_beat(!message.body.empty());
+  if (message.head.empty()) return on_beat(message.body);
   const auto record = wire::parse_record(message.head);
   if (!record || events_.judge(record_, *record) != Verdict::kAllowed) return leader_.redial(1s);
   thaw_for(*record);
@@ -145,7 +225,7 @@ void Membership::consult_etcd(Callback<> done) {
 // The leader may have committed cuts that this node's copies lack. Until the node knows that, it
 // offers an image that a promotion would refuse.
 void Membership::keep_up_without_leader() {
-  if (leader().empty() || leader_.has_answered()) return;
+  if (leader().empty()) return;
   if (wire::role_of(record_, members_.site) == wire::Role::kStandby) consult_etcd([] {});
 }
 
@@ -193,6 +273,10 @@ proto::Report Membership::make_report() {
   report.set_wants_beats(true);
   report.set_keeps_cuts(true);
   report.set_record_format(wire::kRecordFormat);
+  if (const std::optional<Nanos> read_time = election_.etcd_read_time()) {
+    report.mutable_fitness()->set_etcd_read_us(std::clamp<Nanos>(*read_time, 0s, 1min) / 1us);
+  }
+  report.mutable_fitness()->set_stalling(stalls_->stalling());
   if (!is_frozen_ && !passes_) events_.fill_report(report);
   return report;
 }
@@ -209,6 +293,7 @@ void Membership::report_if_urgent() {
 
 void Membership::send(const proto::Report& report) {
   report_timer_->cancel();
+  stalls_->note_reported();
   reported_next_cut_ = slowest_next_cut(report);
   leader_.send(wire::pack(report));
 }

@@ -13,6 +13,7 @@
 namespace tidemark::site {
 
 class Hearsay;
+class StallMeter;
 
 class Membership {
  public:
@@ -22,6 +23,8 @@ class Membership {
     Callback<proto::Report&> fill_report;  // With the offers, and the shards that serve.
     Callback<> on_beat;  // Optional. Several times a second, while this node leads.
     Judge judge = allow_all;
+    // Optional. This node leads, and does work for absent shards that a successor would repeat.
+    std::move_only_function<bool()> is_standing_in;
   };
 
   // `record` is the highest that the node's own disk holds.
@@ -47,7 +50,8 @@ class Membership {
   void consult_etcd(Callback<> done);
   void offers_changed();
   void suspect_leader() { election_.suspect_leader(); }
-  void resign() { election_.resign(); }
+  // Passes the lead to the fittest follower. If none is known, it leads until a node takes the key.
+  void resign();
   void leave(Callback<> done) { election_.leave(std::move(done)); }
   // Takes a shard out of the site's cuts, if this node leads.
   void dismiss(wire::ShardId shard);
@@ -66,6 +70,12 @@ class Membership {
 
  private:
   void follow(const std::string& leader);
+  void beat();
+  bool is_unfit(const Followers& followers);
+  void resign_if_unfit();
+  void call_ahead(const std::string& node);
+  void follow_successor(const std::string& successor);
+  void on_beat(const Bytes& body);
   void on_announcement(const env::Message& message);
   bool is_kept_out(const wire::SiteRecord& record) const;
   bool is_surely_frozen() const;
@@ -79,7 +89,9 @@ class Membership {
   env::Env env_;
   std::string node_;
   Members members_;
-  std::string elected_;  // Also if it is not one of the members.
+  std::string elected_;           // Also if it is not one of the members.
+  std::string likely_successor_;  // To this node, while it leads.
+  Nanos likely_since_{};
   wire::SiteRecord record_;
   Events events_;
   bool is_informed_ = false;
@@ -92,7 +104,13 @@ class Membership {
   std::optional<std::uint64_t> reported_next_cut_;  // Of the slowest member here.
   std::unique_ptr<env::Timer> report_timer_;
   std::unique_ptr<Coordinator> coordinator_;
+  std::unique_ptr<Coordinator> retired_;  // Until its last message has left.
+  std::unique_ptr<env::Timer> retired_timer_;
   std::unique_ptr<env::Timer> thaw_timer_;
+  std::unique_ptr<env::Timer> resign_timer_;
+  std::vector<std::unique_ptr<env::Channel>> spares_;  // To a likely successor.
+  std::unique_ptr<env::Timer> spares_timer_;
+  std::unique_ptr<StallMeter> stalls_;
   env::Dialer leader_;
   Election election_;
   std::unique_ptr<Hearsay> hearsay_;

@@ -37,9 +37,11 @@ Connection::Connection(Transport& transport, Owner& owner)
   greeting_timer_->set(transport.greeting_limit);
 }
 
-Connection::Connection(Transport& transport, Owner& owner, const config::Node& dialled)
+Connection::Connection(Transport& transport, Owner& owner, const config::Node& dialled, Use use)
     : Connection(transport, owner) {
   dialled_ = dialled.name;
+  use_ = use;
+  if (use == Use::kNow && take_over_a_spare()) return;
   socket_ = transport.reactor.socket();
   socket_->connect(dialled.address, [this, address = dialled.address](const Status& connected) {
     if (connected) return start_tls(TlsStream::Side::kDialler);
@@ -67,6 +69,20 @@ void Connection::lend(auto& worker, bool reads, auto work, auto done) {
 Connection::Heard Connection::heard() const {
   if (lane_) return {lane_->bytes_heard(), lane_->heard_at()};
   return loan_ ? loan_->before : Heard{tls_->bytes_heard(), tls_->arrival()};
+}
+
+// The peer's certificate is checked only now, so a revocation since the handshake counts.
+bool Connection::take_over_a_spare() {
+  std::erase_if(transport_.spares, [](const auto& spare) { return spare.expired(); });
+  const auto found = std::ranges::find(transport_.spares, dialled_,
+                                       [](const auto& spare) { return spare.lock()->dialled_; });
+  if (found == transport_.spares.end()) return false;
+  Connection& spare = *found->lock();
+  transport_.spares.erase(found);
+  socket_ = std::move(spare.socket_);
+  tls_ = std::move(spare.tls_);
+  transport_.reactor.post(lifetime_.guard([this] { on_handshake_step(true); }));
+  return true;
 }
 
 void Connection::answer() {
@@ -97,6 +113,10 @@ void Connection::on_handshake_step(const Result<bool>& is_done) {
     if (!is_flushed) return end(is_flushed.error());
     auto again = [this] { shake_hands(); };
     return *is_flushed ? socket_->when_readable(again) : socket_->when_writable(again);
+  }
+  if (use_ == Use::kSpare) {
+    transport_.spares.emplace_back(std::shared_ptr<Connection>(alive_, this));
+    return;
   }
   const auto key = tls_->peer();
   if (!key || transport_.gate == nullptr || !transport_.gate->is_too_early_for(*key)) {

@@ -23,6 +23,8 @@
 
 namespace tidemark::os {
 
+class Connection;
+
 // What the connections of one network share.
 struct Transport {
   const env::Clock& clock;
@@ -38,6 +40,7 @@ struct Transport {
   Beats beats;
   BlackHoles black_holes;
   LaneThreads lane_threads;
+  std::vector<std::weak_ptr<Connection>> spares;  // Those whose handshake is done.
 };
 
 class Connection {
@@ -55,7 +58,10 @@ class Connection {
     ~Owner() = default;
   };
 
-  Connection(Transport& transport, Owner& owner, const config::Node& dialled);
+  // A spare stops after its handshake. The next other connection to that node goes on from there.
+  enum class Use { kNow, kSpare };
+
+  Connection(Transport& transport, Owner& owner, const config::Node& dialled, Use use = Use::kNow);
   Connection(Transport& transport, Owner& owner, std::unique_ptr<Socket> accepted);
   // TLS takes far more memory than a socket, so an accepted one gets it only by answer(). Call that
   // once the caller has spoken.
@@ -113,6 +119,7 @@ class Connection {
   void lend(auto& worker, bool reads, auto work, auto done);
   int descriptor() const { return lane_ ? lane_->descriptor() : socket_->descriptor(); }
   Heard heard() const;
+  bool take_over_a_spare();
   void start_tls(TlsStream::Side side);
   void shake_hands();
   void on_handshake_step(const Result<bool>& is_done);
@@ -137,6 +144,7 @@ class Connection {
   Transport& transport_;
   Owner* owner_;
   std::optional<std::string> dialled_;
+  Use use_ = Use::kNow;
   env::Peer peer_;
   std::string caller_host_;         // The socket forgets it once the caller has gone.
   std::unique_ptr<Socket> socket_;  // Until a lane takes it.

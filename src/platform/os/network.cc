@@ -7,9 +7,11 @@
 #include <algorithm>
 #include <map>
 
+#include "env/spare.h"
 #include "os/descriptor.h"
 #include "os/lobby.h"
 #include "os/signature.h"
+#include "os/spare.h"
 
 namespace tidemark::os {
 namespace {
@@ -73,6 +75,10 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
   std::unique_ptr<env::Channel> connect(const std::string& node, const std::string& service,
                                         env::ChannelOptions options,
                                         env::ChannelEvents events) override {
+    const auto found = config_.nodes.find(node);
+    if (service == env::kSpareService && found != config_.nodes.end()) {
+      return std::make_unique<Spare>(transport_, found->second);
+    }
     Hello hello;
     hello.set_service(service);
     hello.set_generation(kGeneration);
@@ -84,7 +90,7 @@ class TlsNetwork final : public env::Network, private Connection::Owner {
     auto channel = std::make_unique<StripedChannel>(transport_, limits_.stripes, std::move(hello),
                                                     env::Peer{node});
     channel->set_events(std::move(events));
-    if (const auto found = config_.nodes.find(node); found != config_.nodes.end()) {
+    if (found != config_.nodes.end()) {
       channel->dial(found->second, options.waits_its_turn);
     } else {
       channel->close_soon({"the config has no such node"});
