@@ -46,7 +46,8 @@ The beats' own timer was not used for the measure: at 100 ms it would fall into 
 - A successor that has just died costs up to 1.3 s with no leader.
 - On a crowded machine a leader goes only once it stalls for 60% of the time. In one run above, at 50 ms of each 100, the standby's stayed.
 - Over 60 hosts each node has fewer than four spare connections, and over 240 none.
-- A large site gives a named successor the same time to settle as any new leader, 22 s with 60 hosts. If it is lost meanwhile, the election takes 4 s.
+- A leader that was not named still has 22 s to settle, with 60 hosts. If it is lost meanwhile, the election takes 4 s. A named one has 2 s.
+- Followers of 0.3.0 report no stalls, so during an upgrade the lead may move although all nodes are starved alike. In two labs of mixed releases it did so in one, and a leader that alone was stopped went in both.
 - A new leader's pacer begins anew. What that costs on a full link was not measured.
 - Only the loop's stalls count. A node whose network alone is slow goes as before, when no node can follow its clock.
 

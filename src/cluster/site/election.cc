@@ -65,6 +65,8 @@ void Election::hear_of_choice(const std::string& successor) {
   lifetime_.renew();  // A swap that etcd has yet to answer is older news.
   timer_->set(successor == node_ ? 0ns : Nanos(env_.loop.random() % calm_interval_.count()));
   learn(successor);
+  // Its callers have mostly shaken hands already. If it is ousted, the next gets the whole time.
+  leader_settled_at_ = std::min(leader_settled_at_, env_.clock.steady() + kEverydayStall);
 }
 
 void Election::suspect_leader() {

@@ -77,7 +77,8 @@ TEST_F(LargeSite, ManyNodesThatCannotReachTheLeaderMakeOneNewOne) {
 
 TEST_F(LargeSite, ANewLeaderThatSomeAreSlowToReachIsGivenTime) {
   const std::size_t before = leaders.size();
-  nodes.at(leaders.back())->resign();
+  nodes.erase(leaders.back());
+  world.machine(leaders.back()).power_cut();
   ASSERT_TRUE(world.run_until([&] { return leaders.size() > before; }));
   for (int index = 5; index < 60; index += 6) {
     const std::string late = fmt::format("east-{}", index);
@@ -88,6 +89,15 @@ TEST_F(LargeSite, ANewLeaderThatSomeAreSlowToReachIsGivenTime) {
   world.run_for(45s);
   EXPECT_EQ(leaders.size(), before + 2);
   EXPECT_TRUE(do_all_follow());
+}
+
+TEST_F(LargeSite, ASuccessorThatDiesIsReplacedAsSoonAsAnOldLeader) {
+  nodes.at(leaders.back())->resign();
+  world.run_for(5s);
+  const std::size_t before = leaders.size();
+  world.machine(leaders.back()).kill();
+  nodes.erase(leaders.back());
+  EXPECT_TRUE(world.run_until([&] { return leaders.size() > before; }, 1500ms));
 }
 
 }  // namespace
