@@ -11,7 +11,8 @@
 namespace tidemark::os {
 namespace {
 
-constexpr int kFewestCores = 4;
+// With fewer, a busy host's requests queue for their few cores while the others are idle.
+constexpr int kFewestCores = 8;
 
 std::mutex mutex;
 cpu_set_t all_cores;

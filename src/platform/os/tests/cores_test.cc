@@ -49,8 +49,10 @@ TEST(Cores, OnlyThoseThatTheOperatorGaveAreDivided) {
 }
 
 TEST(Cores, AFewAreShared) {
-  EXPECT_EQ(share({1, 4, 6}, kBackground), (Cores{1, 4, 6}));
-  EXPECT_EQ(share({1, 4, 6}, kUrgent), (Cores{1, 4, 6}));
+  for (const Cores& few : {Cores{1, 4, 6}, Cores{0, 1, 2, 3}, Cores{0, 1, 2, 3, 4, 5, 6}}) {
+    EXPECT_EQ(share(few, kBackground), few);
+    EXPECT_EQ(share(few, kUrgent), few);
+  }
 }
 
 TEST(Cores, ANodeThatStopsServingHasThemAllAgain) {
