@@ -61,13 +61,17 @@ def share_cores() -> tuple[list[int], list[int], list[int], list[int]]:
     """For the host and its load, the neighbours, the jitter, and all others."""
     cores = sorted(os.sched_getaffinity(0))
     if len(cores) < 10:
-        return cores[2:], cores[:1], cores[:1], cores[1:2]
+        return cores, cores, cores, cores
     return cores[:4], cores[4:6], cores[6:7], cores[7:]
 
 
 def pin(pid: object, cores: list[int]) -> None:
     subprocess.run(["taskset", "-apc", ",".join(map(str, cores)), str(pid)],
                    stdout=subprocess.DEVNULL)
+
+
+def queued_seconds(pid: str) -> float:
+    return int(Path(f"/proc/{pid}/schedstat").read_text().split()[1]) / 1e9
 
 
 def measure(options: argparse.Namespace, folder: Path) -> None:
@@ -98,6 +102,7 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
                        "--mark", queue + 1,
                        "-j", "NFQUEUE", "--queue-num", queue, "--queue-bypass")
             time.sleep(1)
+            queued = -queued_seconds(pids[0])
             before = [cpu_seconds(pid) for pid in pids]
             with subprocess.Popen([*inside, sys.executable, __file__, "probe",
                                    *map(str, (*groups[:2], options.seconds))],
@@ -109,6 +114,7 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
                     "1000:1s",
                     "--phase", f"{options.rate}:{options.seconds}s", *options.load))
                 round_trip = prober.communicate()[0].strip()
+            queued += queued_seconds(pids[0])
             used = [cpu_seconds(pid) - earlier for pid, earlier in zip(pids, before)]
             status = json.loads(subprocess.run([options.bin / "tidemark", "status", "--config",
                                                 folder / "cluster.toml", "--site",
@@ -126,6 +132,7 @@ def measure(options: argparse.Namespace, folder: Path) -> None:
     writes = int(options.rate) * options.seconds
     print(f"| due {times('latency')} | sent {times('service')} | round trip {round_trip} "
           f"| µs a write {used[0] / writes * 1e6:.0f}; {sum(used[1:]) / writes * 1e6:.0f} "
+          f"| loop queued {queued / options.seconds:.0%} "
           f"| mirrored {status['mirrored_shards']} "
           f"| {'right' if checked.returncode == 0 else 'WRONG'} |")
 

@@ -55,3 +55,14 @@ So most of what exceeds the round trip is threads that wait for a core.
 
 - A frame for every write was slower in the simulator, at 3.0 ms against 2.7. A connection keeps its order, so each frame waits for the slowest before it.
 - NBD by a Unix socket was no quicker than by TCP. No connection was held by its congestion window, and Nagle's algorithm is off on all.
+
+## At full size
+
+One run each, on 60 + 12 machines of four cores. The runs were not in turn, and other tenants took 0.2 and 0.4 cores from this host.
+
+| The busiest host; ms | Since sent: p50; p99 | Since due | A round trip | The loop's main thread waited for a core, in each second |
+|---|---|---|---|---|
+| Before | 6.4; 17 | 7.9; 3,221 | 3.1; 11 | 236 |
+| Both rules | 3.9; 20 | 4.1; 1,527 | 2.3; 31 | 388 |
+
+**So these rules alone miss the target.** Over a core was idle in both runs, while the loop, the syncs and the lanes [kept to two of the four](cores-apart.md).

@@ -5,6 +5,7 @@ import statistics
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from expected import may_show, promise
@@ -25,6 +26,24 @@ def test_a_large_write_holds_no_other_reply(lab: Lab) -> None:
                 reader.pread(512, 0)
                 longest[-1] = max(longest[-1], time.perf_counter() - began)
         assert writer.returncode == 0
+    with promise():
+        assert statistics.median(longest) < 0.002, longest
+
+
+@may_show("K58: a write of 32 MiB holds the later writes of its shard for over 2 ms.")
+def test_a_large_write_holds_no_other_write(lab: Lab) -> None:
+    lab.up(hosts=1, no_replication=True, journal_size="256MiB")
+    log, data = (lab.connect("east", f"db000.{name}") for name in ("log", "data"))
+    longest = []
+    for _ in range(9):
+        longest.append(0.0)
+        with ThreadPoolExecutor() as pool:
+            large = pool.submit(data.pwrite, b"mail" * (8 << 20), 0)
+            while not large.done():
+                began = time.perf_counter()
+                log.pwrite(b"log." * 128, 0)
+                longest[-1] = max(longest[-1], time.perf_counter() - began)
+        large.result()
     with promise():
         assert statistics.median(longest) < 0.002, longest
 
