@@ -67,7 +67,7 @@ def longest(uris: dict[str, str], large: str, small: Request) -> float:
 def main(programs: Path, *options: str) -> None:
     with tempfile.TemporaryDirectory() as top:
         Path(top).chmod(0o755)
-        lab = [programs / "tidemark-lab", "--dir", f"{top}/lab"]
+        lab = [f"{programs}/tidemark-lab", "--dir", f"{top}/lab"]
         subprocess.run([lab[0], "up", *lab[1:], "--journal-size", "256MiB", *options], check=True,
                        stdout=subprocess.DEVNULL)
         try:
