@@ -92,6 +92,7 @@ All are new fields. No version changes.
 | A stand-in ships cycle by cycle, and leaves its own anchors with the tails. It fences them even if the standby has all records, and waits up to 0.5 s for them. | `TailShipper` |
 | An heir takes the cuts before it unseals, and ships the tails and the trail in front of its spool. | `TailLegacy`, `backlog/legacy.h`, `Outbox::inherit` |
 | An owner that returns to its seal takes the cuts too. Else the time that it was away is one cycle. | The same |
+| In a backlog, whoever goes on from a seal has the leader make the next cut an anchor. | `ship/first_anchor.h` |
 | A neighbour keeps a fenced tail while somebody reads it, and there is room. | `TailKeeper::sweep` |
 
 ### What each part gains
@@ -104,6 +105,10 @@ All are new fields. No version changes.
 | `an-owner-takes-its-cuts-back` | `BacklogCuts.OfAStandInOutlastTheOwnersReturn` | 11.1 s | Under 6 s |
 | `an-heir-reads-the-trail` | `Legacy.ReachesBackPastTheOwnersRestart` | 15.6 s | 3.6 s |
 | `an-heir-fetches-long-parts` | A simulated backlog of about 45 MB, with a round trip of 9 ms inside the site | 1.6 s, in 174 fetches | 0.66 s, in 64 |
+| `begin-with-an-anchor` | `Legacy.HasTheStandInsCutsToo` and `ReachesBackPastTheOwnersRestart`, once a change to the store had moved their timing | 9.6 and 6.2 s | About 6.2 and 3.6 s |
+
+The last rule came from a run on real hosts that stood still with the standby's disk full, in 2 runs of 7. The machine was crowded, so cuts were stretched, and anchors 2.8 s apart.
+One was lost between the stand-in's end and the heir's start, and the standby had no room for two cycles.
 
 One random run in 25 first loses a host in a backlog of 20 to 30 s (`--with backlog-loss`), and allows 12 s with no commit. The longest of 24 such runs took 6.6 s. Without the heir's rule, one of the first six fails.
 
@@ -131,5 +136,5 @@ The same burst took 106 to 320 ms at an heir with the old tails, 58 to 342 ms at
 3. **Tails that rest on the local copy** do not reach back to the standby, so that part has no cuts.
 4. **A standby that holds half of a cycle by reference** takes no spans, so an heir goes on by reference. A stand-in that has sent it a record has cured that.
 5. **A stand-in** ships what came before the owner's last restart as one cycle, since its mandate is for the last run. It also ships uncompressed, and fetches 256 KiB a round trip. With local copies it lasts only seconds.
-6. From the owner's last ping to the stand-in's first cut there are none: 1.5 to 3 s of writes are one cycle.
+6. **A busy owner pings once a second,** so that second and the takeover join its last cycle. It could ping at each anchor. Anchors are also counted, not timed: where cuts are stretched to 250 ms, they are 8 s apart.
 7. None of this has been measured at full size.

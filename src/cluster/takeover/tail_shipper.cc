@@ -4,6 +4,7 @@
 
 #include "base/rules.h"
 #include "ship/batch.h"
+#include "ship/first_anchor.h"
 #include "ship/voucher.h"
 #include "wire/pack.h"
 
@@ -64,6 +65,7 @@ TailShipper::TailShipper(env::Env env, const ship::Terms& terms, mirror::ShardKe
 void TailShipper::collect() {
   auto on_change = [this] {
     if (takes_cuts_) collector_->add_cuts(seal_, owners_cuts_);
+    on_number_(ship::number_to_go_on_from(owners_cuts_, end()));
     pump();
   };
   collector_ = std::make_unique<mirror::Collector>(

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/rules.h"
+#include "ship/first_anchor.h"
 
 namespace tidemark::ship {
 namespace {
@@ -70,6 +71,7 @@ void Outbox::inherit(std::unique_ptr<backlog::Legacy> legacy, const CutList& cut
     cuts_.add(*cut);
     gate_.raise_number(cut->cut.number);
   }
+  gate_.raise_number(number_to_go_on_from(cuts, legacy->end()));
   const bool has_records = legacy->begin() < legacy->end();
   if (has_records && limit_ == legacy->end() && spool_->empty()) spool_->inherit(std::move(legacy));
 }
