@@ -242,6 +242,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [Expired certificates gave two false reports (N128)](bugs/expired-certificates-misreported.md)
 - [`exports` listed a name that a restore had ended (K64)](bugs/exports-listed-an-ended-name.md)
 - [`exports` was late to name an heir (N251)](bugs/exports-was-late-to-name-an-heir.md)
+- [A far host missed most patient cuts, as its probes left in bunches](bugs/far-hosts-probes-leave-in-bunches.md)
 - [A first copy waited 5 s at each bad block (K55)](bugs/first-copy-waits-at-each-bad-block.md)
 - [A restore took a copy's first image for none (N143)](bugs/first-image-taken-for-none.md)
 - [The deployment page's third step hung on the first host](bugs/first-start-hangs-systemctl.md)

@@ -45,8 +45,10 @@ void ClockBound::add(const Exchange& exchange) {
            old.surely_after(exchange.leader - exchange.turnaround) < exchange.sent;
   });
   exchanges_.push_back(exchange);
-  while (exchanges_.size() > kMostExchanges || (exchanges_.size() > kFewestExchanges &&
-                                                exchange.sent - exchanges_.front().sent > kFresh)) {
+  // A far node's exchanges show their spread only over several round trips.
+  while (exchanges_.size() > kMostExchanges ||
+         (exchanges_.size() > kFewestExchanges &&
+          exchange.sent - exchanges_.front().sent > kFresh && !is_far())) {
     exchanges_.pop_front();
   }
 }
@@ -56,8 +58,9 @@ std::optional<Forecast> ClockBound::forecast(Nanos leader_time, Nanos now, Nanos
   if (is_far()) {
     const Exchange best = std::ranges::min(exchanges_, {}, &Exchange::round_trip);
     const Nanos room = best.round_trip() / 4;
-    const Nanos before = best.surely_before(leader_time) - room;
-    const Nanos passed = best.surely_after(leader_time) + 2 * room;
+    const Nanos spread = planned_round_trip() - best.round_trip();
+    const Nanos before = best.surely_before(leader_time) - room - spread;
+    const Nanos passed = best.surely_after(leader_time) + 2 * room + spread;
     return Forecast{before, before, before, passed, passed + 1ns, 0ns, Nanos::max(), true};
   }
   // The two directions queue independently, so each edge is ranked on its own.
@@ -98,7 +101,7 @@ std::optional<Forecast> ClockBound::forecast(Nanos leader_time, Nanos now, Nanos
 
 std::optional<Nanos> ClockBound::width(Nanos now) const {
   if (exchanges_.empty()) return std::nullopt;
-  if (is_far()) return least_round_trip();
+  if (is_far()) return planned_round_trip();
   const Exchange& newest = exchanges_.back();
   const auto present =
       forecast(newest.leader + (now - newest.received), now, kOldestExchange, /*patient=*/false);
@@ -116,6 +119,15 @@ std::optional<Nanos> ClockBound::newest_reading() const {
 
 Nanos ClockBound::least_round_trip() const {
   return std::ranges::min(exchanges_, {}, &Exchange::round_trip).round_trip();
+}
+
+// TCP sends little while earlier packets wait in a host's own queue, so probes leave in bunches.
+// One may then wait for up to a round trip more.
+Nanos ClockBound::planned_round_trip() const {
+  const Nanos least = least_round_trip();
+  if (!is_far()) return least;
+  const Nanos slowest = std::ranges::max(exchanges_, {}, &Exchange::round_trip).round_trip();
+  return std::max(least, std::min({slowest, 2 * least, kWidestBound}));
 }
 
 }  // namespace tidemark::cut

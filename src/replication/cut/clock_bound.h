@@ -49,6 +49,7 @@ class ClockBound {
   std::optional<Nanos> width(Nanos now) const;
   bool is_far() const;  // See kFarRoundTrip. Its forecasts then have room for a probe at each edge.
   Nanos least_round_trip() const;               // There is an exchange.
+  Nanos planned_round_trip() const;             // The same, but a far node plans for a slow one.
   std::optional<Nanos> newest_reading() const;  // Of the leader's clock.
 
  private:

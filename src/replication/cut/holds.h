@@ -21,7 +21,7 @@ class Holds {
 
   void set_limit(Nanos limit) { limit_ = limit; }
   // The longest hold that still ends within the limit if the timer is as late as it has been.
-  Nanos longest_allowed(bool patient, Nanos round_trip) const;  // The least to the leader.
+  Nanos longest_allowed(bool patient, Nanos round_trip) const;  // To the leader.
   void note_lateness(Nanos lateness);                           // Of a timer.
   // A reply is ready, this long after its request came.
   void note_ready(Nanos took);

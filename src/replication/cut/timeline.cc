@@ -73,7 +73,7 @@ OpenCut* Timeline::cut_ahead() {
 }
 
 Nanos Timeline::longest_hold(bool patient) const {
-  return holds_.longest_allowed(patient, patient ? bound_.least_round_trip() : 0ns);
+  return holds_.longest_allowed(patient, patient ? bound_.planned_round_trip() : 0ns);
 }
 
 std::optional<Forecast> Timeline::forecast_of(Nanos time, bool patient) const {

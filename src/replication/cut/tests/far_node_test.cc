@@ -80,5 +80,30 @@ TEST(FarCut, NeedsAnAnswerFromBeforeItsTimeAndOneFromAfter) {
   EXPECT_FALSE(cut.place(after));
 }
 
+// Probes wait for the next half second, and then take 600 ms. The two clocks agree.
+TEST(FarCut, IsPlacedThoughProbesLeaveInBunches) {
+  auto exchange_from = [](Nanos sent) {
+    const Nanos arrived = sent - sent % 500ms + 500ms + 600ms;
+    return Exchange{sent, arrived, arrived};
+  };
+  for (Nanos time = 10s; time < 10500ms; time += 25ms) {
+    SCOPED_TRACE(time / 1ms);
+    ClockBound bound;
+    Nanos sent = 0s;
+    for (; exchange_from(sent).received < time - 1500ms; sent += 75ms) {
+      bound.add(exchange_from(sent));
+    }
+    const Forecast forecast = bound.forecast(time, time - 1500ms, 0ns, true).value_or(Forecast{});
+    EXPECT_GT(forecast.before, time - 2 * bound.width(time).value_or(0ns));  // The leader's notice.
+    OpenCut cut({Term{1}, time}, forecast);
+    cut.mark(forecast.before - 1ns, forecast.before, forecast.before);
+    const Nanos longest_hold = 2 * bound.planned_round_trip();
+    cut.note_reply(forecast.before,
+                   cut.reply_time(forecast.before, 0ns, forecast.before + longest_hold));
+    for (; cut.is_unplaced() && !cut.spoiled; sent += 75ms) cut.place(exchange_from(sent));
+    EXPECT_FALSE(cut.spoiled);
+  }
+}
+
 }  // namespace
 }  // namespace tidemark::cut
