@@ -7,7 +7,7 @@ They took 5.2 to 12 ms, beside a round trip of 2.2 to 6, and the rest passed in 
 
 ## What was built
 
-Both rules hold only while a usual exchange takes 1 ms or more, and the node is in no [crowd](crowd.md). So a quick network and a crowded machine send the frames that they did.
+Both rules hold only while a usual exchange takes 1 ms or more, and the node is in no [crowd](crowd.md). So a crowded machine sends the frames that it did, and so does a quick network while its exchanges are quick.
 
 | Rule | Why |
 |---|---|
@@ -46,6 +46,9 @@ The timer matters to a client that is alone and shallow. This is `tidemark-scale
 | Every write to both | 2.7; 24 | 2.4 | 3,526 |
 
 The last row would nearly triple a typical host's frames, on machines where some are starved already.
+
+On a quick network a busy loop can make exchanges slow too. `bench host --rate 13500 --duration 30s`, on tmpfs with two cores for the host, took 86, 87 and 85 µs a write at the source, against 84, 84 and 83.
+Its p99 was 3.6, 3.8 and 3.5 ms, against 3.2, 3.8 and 3.7.
 
 ## What failed
 

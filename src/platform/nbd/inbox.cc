@@ -1,7 +1,5 @@
 #include "nbd/inbox.h"
 
-#include <sys/mman.h>
-
 #include <algorithm>
 #include <thread>
 
@@ -13,21 +11,6 @@ namespace {
 constexpr std::size_t kLargeMessageBytes = 48 * kKiB;
 // Giving 32 MiB back to the kernel takes 6 ms, so from this size on another thread does it.
 constexpr std::size_t kHugeBufferBytes = 4 * kMiB;
-constexpr std::size_t kDroppedAtOnce = 256 * kKiB;
-
-// That thread shares the loop's cores. The kernel may wake the loop on this one, and let it wait
-// until the next tick. See journal/bugs/h12-large-write.md.
-void drop_pages_in_steps(std::span<char> buffer) {
-  void* at = buffer.data();
-  std::size_t left = buffer.size();
-  while (std::align(kDroppedAtOnce, kDroppedAtOnce, at, left) != nullptr) {
-    madvise(at, kDroppedAtOnce, MADV_DONTNEED);
-    at = static_cast<char*>(at) + kDroppedAtOnce;
-    left -= kDroppedAtOnce;
-    std::this_thread::yield();
-  }
-}
-
 }  // namespace
 
 void Inbox::move_to(std::span<char> buffer, std::unique_ptr<char[]> owner) {
@@ -56,10 +39,10 @@ void Inbox::park(std::size_t need) {
 
 std::shared_ptr<const void> Inbox::release() {
   CHECK(owner_);
-  std::shared_ptr<const void> released(owner_.release(), [all = buffer_](char* bytes) {
+  const bool is_huge = buffer_.size() >= kHugeBufferBytes;
+  std::shared_ptr<const void> released(owner_.release(), [is_huge](char* bytes) {
     std::unique_ptr<char[]> buffer(bytes);
-    if (all.size() < kHugeBufferBytes) return;
-    std::thread([all, buffer = std::move(buffer)] { drop_pages_in_steps(all); }).detach();
+    if (is_huge) std::thread([buffer = std::move(buffer)] {}).detach();
   });
   park(0);
   return released;
