@@ -386,6 +386,8 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [N25: a database on two hosts was started on both](bugs/n25-split-database-on-both-hosts.md)
 - [N26: exit 0 with wrong or lost output](bugs/n26-exit-zero-without-the-output.md)
 - [A busy host's checkpoints held up its writes (N260)](bugs/n260-every-checkpoint-hurried.md)
+- [Cold writes queue while the disk has a slow spell (N262, still open)](bugs/n262-cold-writes-wait-for-the-disk.md)
+- [A paced move at the source was slower and no gentler (N263)](bugs/n263-paced-move-at-the-source.md)
 - [N27: `doctor` checked an outdated file](bugs/n27-doctor-checks-the-file.md)
 - [N30: a proxy's checks swamped the HTTP port](bugs/n30-checks-swamp-the-http-port.md)
 - [N339: a drain kept a database stopped that was handed back](bugs/n339-drain-keeps-a-database-stopped.md)

@@ -32,3 +32,17 @@ Earlier checkpoints also work, but there are twice as many.
 A checkpoint and the writeback hurry from three eighths of the journal. That leaves an eighth in which a calm checkpoint can end, and an eighth before `Pacer` slows writes.
 Since a checkpoint now begins calmly, it asks again before each volume, and takes the rest side by side. Its thread's priority still rises at a quarter, as that cannot change within a job.
 A copy has no clients, and hurries as it did.
+
+## What it gains, and costs
+
+Runs of 30 s in turn on another such machine, whose disk [had slow spells](../bugs/n262-cold-writes-wait-for-the-disk.md). Each cell is p50; p99; p99.9; the slowest, in ms. Every image passed.
+
+| Turn | 0.2.1 | 9594c234 |
+|---|---|---|
+| 1 | 0.81; 1.74; 3.96; 15 | 0.71; 1.72; 4.03; 10 |
+| 2 | 0.72; 1.57; 2.29; 6.4 | 0.64; 1.41; 2.75; 7.5 |
+| 3 | 0.71; 1.51; 2.06; 4.0 | 0.66; 1.46; 2.03; 3.9 |
+
+The p99.9 is level in two turns and 0.5 ms worse in one, where it had been 1.7 ms worse in all. One run of 0.3.0 there gave 0.83; 2.23; 5.70; 12.
+
+**At 50,000 writes a second the cost is not settled.** In two turns of 10 s, the p99 was 95 and 61 ms with the new bound, and 85 and 9 with the old. That is too uneven to show a loss, or to rule one out.

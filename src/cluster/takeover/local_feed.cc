@@ -56,7 +56,6 @@ void LocalFeed::on_close(const Error& error) {
   if (sent_) carry_until_ = std::max(carry_until_, std::min(position(), store_.head()));
   sent_.reset();
   catch_up_.reset();
-  pace_.reset();
   head_start_.reset();
   reads_.clear();
   batch_ends_.clear();
@@ -100,7 +99,6 @@ void LocalFeed::begin_comparison() {
   sent_->clear_newest();
   sent_->clear_diverged_epoch();
   *sent_->mutable_exact() = ship::to_wire(store_.position(outbox_.settled()));
-  if (is_extra_) pace_.emplace(env_, [this] { pump(); });
   auto on_compared = [this](const Status& compared) {
     // It must not be destroyed inside its own call.
     env_.loop.post(
@@ -153,7 +151,6 @@ void LocalFeed::on_ack() {
     in_flight_.pop_front();
     taken_at_ = env_.clock.steady();
   }
-  if (pace_) pace_->on_confirmed(taken_);
   const Lsn committed{last_ack_->committed().source_position().lsn()};
   spare_from(aim_.sends_cuts && committed >= store_.tail() ? committed : needs_from_);
   if (aim_.sends_cuts) {
@@ -236,10 +233,7 @@ void LocalFeed::pump() {
     return send_up_to(to, reaches_cut && to == limit ? cut : nullptr, tail);
   }
   if (wanted > position() && !trickle_timer_->is_set()) trickle_timer_->set(kTrickleDelay);
-  while (catch_up_ && catch_up_->has_content() && has_room_for_a_body() &&
-         (!pace_ || pace_->begin())) {
-    send_differences();
-  }
+  while (catch_up_ && catch_up_->has_content() && has_room_for_a_body()) send_differences();
   if (head_start_ && has_room_for_a_body() && bytes_in_flight_ < kMaxHeadStartInFlight &&
       !is_unwell()) {
     if (auto content = head_start_->take(answerable)) send_content(std::move(*content));
@@ -276,7 +270,6 @@ void LocalFeed::send_differences() {
   reads_.push_back(store_.head());
   catch_up_->read([this](Result<ship::Content> content) {
     reads_.pop_front();
-    if (pace_) pace_->on_read(taken_ + in_flight_.size() + 1);
     content ? send_content(std::move(*content)) : line_.hang_up(content.error());
   });
 }

@@ -15,7 +15,6 @@
 #include <deque>
 
 #include "ship/catch_up.h"
-#include "ship/fill_pace.h"
 #include "ship/sender.h"
 #include "takeover/head_start.h"
 #include "takeover/held_tail.h"
@@ -41,8 +40,7 @@ class LocalFeed {
   ~LocalFeed() { spare_from(std::nullopt); }
 
   const Aim& aim() const { return aim_; }
-  // The outbox then spares nothing for it, and its filling is paced.
-  void set_extra(bool is_extra) { is_extra_ = is_extra; }
+  void set_extra(bool is_extra) { is_extra_ = is_extra; }  // The outbox then spares nothing for it.
   // A cut of which a command has a view is named to any copy, so that it can have the same there.
   void on_complete(const cut::CompleteCut& cut, bool is_viewed);
   void pump();  // Call when the journal has grown or a cut was decided.
@@ -102,7 +100,6 @@ class LocalFeed {
   std::optional<ship::proto::Ack> last_ack_;
   std::optional<ship::proto::Progress> sent_;  // On this channel, once the copy has answered.
   std::unique_ptr<ship::CatchUp> catch_up_;
-  std::optional<ship::FillPace> pace_;   // Of `catch_up_`.
   std::optional<HeadStart> head_start_;  // On a channel that has no comparison.
   std::deque<Lsn> reads_;  // The head when each of its open reads began. Later records follow it.
   std::deque<Lsn> batch_ends_;  // After position(). The journal may forget where its records end.

@@ -1,4 +1,4 @@
-// Spaces the batches that fill a new copy, so that clients and the live stream go first.
+// Spaces the batches that fill a standby's new copy, so that the live stream goes first.
 //
 // Each batch is timed from its read until the copy has it durably. What it takes beyond the
 // quickest recent one, it has spent in a queue: at either disk, at a processor or on the network.
