@@ -259,7 +259,10 @@ TEST(Confirmation, SoIsOneThatRestartedBeforeItsEtcdDidButNotOneThatRestartedAft
     ASSERT_OK(group.promote("west"));
     group.run_for(2s);
     cut_power(group, "west");
-    if (is_node_first) group.hosts().start("east-1");
+    if (is_node_first) {
+      group.hosts().start("east-1");
+      group.run_for(1s);  // It learns the past from etcd, at which it looks every 600 ms.
+    }
     ASSERT_OK(group.rejoin("east"));
     group.world().etcd("east").restart_all();
     if (!is_node_first) group.hosts().start("east-1");
