@@ -80,8 +80,13 @@ Status lose_a_disk_and_restart_the_site(Rig& rig) {
   TRY(start_mirrored(rig));
   TRY(cluster.catch_up());
   cluster.network().partition("east", "west");
-  cluster.traffic().client("east", "s1.data").write({0, 70'000, 100}, true);
-  rig.run_for(1s);
+  // The disk goes before a cut of its own holds the write: the tails would keep such a cut, and it
+  // needs nobody's word.
+  bool is_answered = false;
+  cluster.traffic().client("east", "s1.data").write({0, 70'000, 100}, true, [&] {
+    is_answered = true;
+  });
+  if (!cluster.world().run_until([&] { return is_answered; }, 1s)) return fail("no answer came");
   rig.hosts().wipe("east-1");
   rig.run_for(5s);
   for (const std::string& node : cluster.config().nodes_of("east")) cluster.machine(node).kill();
