@@ -12,7 +12,9 @@ void Ledger::note_batch(int shard, const ship::proto::Batch& batch, Nanos now) {
   if (!batch.after().has_cut()) return;
   ShippedCut& cut = cuts_[batch.after().cut().name().time_ns()];
   if (cut.shards++ == 0) cut.first_shipped = now;
-  if (sender.is_counted) cut.inside[shard] = sender.shipped;
+  if (!sender.is_counted) return;
+  // A new stream goes back to where its copy is, and may name an old cut before it repeats a write.
+  sender.is_counted = cut.inside.try_emplace(shard, sender.shipped).first->second == sender.shipped;
 }
 
 Ledger::Verdict Ledger::judge(Nanos from, Nanos to) const {
