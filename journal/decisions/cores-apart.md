@@ -35,7 +35,7 @@ All rows have writeback in single pieces of 32 KiB.
 Confining only the background fails, as a job that ends draws the loop to its core. Wrong guesses: not punching holes in the spool gave 3.6 and 4.5, against 4.8 and 4.1.
 At 2,500/s, writing no volume back at all gave 1.57 and 1.75, against 1.56 and 1.72. A third run of each was starved.
 
-Five eighths of the cores now serve, so that a host of eight has one for the loop and each reading helper. A standby serves nobody, and keeps all for everything.
+Five eighths of the cores now serve, so that a host of eight has one for the loop and each reading helper. A standby serves nobody, and keeps all for everything. So does [a host of under eight](lag-at-full-size.md#no-division-of-few-cores).
 
 ## What it costs elsewhere
 

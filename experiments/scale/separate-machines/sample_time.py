@@ -1,6 +1,6 @@
 """Prints, as JSON, what this machine does with its time, and its round trips to a neighbour.
 
-Usage: sample_time.py SECONDS NEIGHBOUR, on every machine at once.
+Usage: sample_time.py SECONDS HOST NEIGHBOUR DATA-FOLDER, on every machine at once.
 """
 import json
 import os
@@ -15,7 +15,7 @@ PORT = 7500
 STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 
 
-def counters() -> Counter[str]:
+def counters(folder: str) -> Counter[str]:
     """In milliseconds, but for bytes."""
     tick = 1000 // os.sysconf("SC_CLK_TCK")
     ticks = Path("/proc/stat").read_text().split()[1:]
@@ -28,11 +28,14 @@ def counters() -> Counter[str]:
             user, system = (process / "stat").read_text().rsplit(")")[1].split()[11:13]
             seen[f"{name} user"] += int(user) * tick
             seen[f"{name} system"] += int(system) * tick
-            queued = (process / "schedstat").read_text().split()[1]
-            seen[f"{name} loop queued"] += int(queued) // 10**6
+            for thread in (process / "task").iterdir():
+                if (thread / "comm").read_text().strip() == name:  # Two take turns as the loop.
+                    ran, queued = (thread / "schedstat").read_text().split()[:2]
+                    seen[f"{name} loop ran"] += int(ran) // 10**6
+                    seen[f"{name} loop queued"] += int(queued) // 10**6
         except (FileNotFoundError, ProcessLookupError):
             continue
-    device = os.stat("/var/lib/tidemark").st_dev
+    device = os.stat(folder).st_dev
     disk = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text().split()
     seen["disk busy"], seen["disk bytes"] = int(disk[9]), int(disk[6]) * 512
     return seen
@@ -62,17 +65,18 @@ def round_trips(neighbour: str, seconds: float) -> list[float]:
     return sorted(trips)
 
 
-def main(seconds: float, neighbour: str) -> None:
+def main(seconds: float, host: str, neighbour: str, folder: str) -> None:
     listener = socket.socket(type=socket.SOCK_DGRAM)
-    listener.bind(("", PORT))
+    listener.bind((host, PORT))
     threading.Thread(target=echo, args=[listener], daemon=True).start()
-    before = counters()
+    before = counters(folder)
     trips = round_trips(neighbour, seconds) or [0]
     model = next(line for line in open("/proc/cpuinfo") if line.startswith("model name"))
     print(json.dumps({
-        "per second": {name: count / seconds for name, count in (counters() - before).items()},
+        "per second": {name: count / seconds
+                       for name, count in (counters(folder) - before).items()},
         "round trip": [trips[len(trips) // 2], trips[len(trips) * 99 // 100]],
         "processor": model.split(":")[1].strip()}))
 
 
-main(float(sys.argv[1]), sys.argv[2])
+main(float(sys.argv[1]), *sys.argv[2:])
