@@ -22,6 +22,9 @@ and `salvage` again exited 0, in 2 runs of 2. etcd now rules nothing out.
 | Only ask the voters | An heir that was voted in may never have served. The old owner's disk is then the last, and would have lost its salvage. |
 | Let the other copy say whether it served | The heir is often the host that stays away. |
 
+**Left (N352).** The tester of backlogs then started the heir on an empty disk, with the third voter down. Both copies had answered, so `salvage` called the shard complete, in 2 runs of 2.
+The heir's write was gone with its disk. The claim was withdrawn once that voter returned. A copy with no vote should count only once the third voter has answered, but a site of two must keep a way on.
+
 **Tests.** `UnheardHeir.*`. `IsRuledOutByEtcdAlone` asserted the fault, and gave way to `IsNotRuledOutByAnEtcdFromABackup` and `IsRuledOutByTheOtherCopyOnAnEmptyDisk`.
 
 **Cost.** A deposed host with a local copy that comes back alone exports no `NAME@stale` until its other copy or third voter answers.

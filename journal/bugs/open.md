@@ -15,7 +15,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K18 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) within one cut break the order. No fix can exist. | `test_clock_faults_that_cancel_break_no_order`, whose seeds show it only on some commits |
 | K17 | `restore --yes` and `rollback` [keep other databases' writes](w35-restore-and-dependent-writes.md) that depended on the lost ones. No fix can exist. | `test_a_rollback_keeps_the_order_across_databases` |
 | U10 | A node that returns after `rejoin --without-node` with [an older image](blank-shard-replaces-the-old-source.md) replaces the old source's, which is only set aside. | None yet |
-| N334 | If the old site returns with only a superseded owner and an etcd from a backup, `salvage` [exits with 0 without the heir's writes](heir-that-nobody-heard-of.md). Letting only the voters rule an heir out is left to try. | None yet |
+| N352 | If the old site returns with an etcd from a backup, an heir on an empty disk and its third voter down, `salvage` [takes the superseded owner's disk for complete](heir-that-nobody-heard-of.md). Waiting for the third voter is left to try. | None yet |
 | N336 | A withheld database that 0.3.0 rolled back has no mark, so [a rejoin overwrites it](carry-back-over-a-rollback.md) once its disk has been restored. | None yet |
 | N279 | A full backup of 0.3.0 that has lost its `checksums` [passes for one of 0.2.1](restore-trusts-a-backup-too-far.md). The restore says that it cannot check it. | None: nothing tells the two apart |
 | U7 | The lag is [understated](freezes-that-went-unseen.md) if a machine is frozen together with all that it compares its clock with, or for under 0.1 s in all. | None yet |
@@ -133,10 +133,10 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N191 | Without local copies, a silent host or leader of the source stops cuts for 3.3 s. With them it is [1.4 to 2.0 s](../decisions/vouching-mirrors.md). | None yet |
 | K56 | If the standby is promoted before it hears of a volume's removal, the old owner's copy [does not protect that volume](t-lost-rebirth.md) after the rejoin. `status` says so. | `test_a_rejoin_protects_a_volume_that_its_config_lacked` |
 | N140 | If a reload to `source_copies = 1` meets a handover and the standby then restarts, it [refuses the heir](seeds-from-95000001.md) until that is reloaded back. | `AHandoverOutlastsTheEndOfLocalCopiesAndARestartOfTheStandby` |
-| N304, U5 | With local copies, a host that is lost in a backlog [costs all its cuts](../decisions/cuts-in-tails.md). The lag doubles, and if the one commit does not fit on the standby, nothing commits again. | `AHandoverKeepsTheCutsOfABacklog` |
+| N304, U5, N353 | A host that is lost in a backlog still [costs all its cuts](../decisions/cuts-in-tails.md#the-steps-that-are-left) if a volume grew meanwhile, if both its neighbours restarted, or if its heir restarts. Nothing then commits until the backlog has crossed. | None yet |
 | N306 | In a backlog, a busy shard may never regain its second mirror, since its tail is copied one part at a time. | None yet |
-| N303 | Many nodes that ask for a leader make as many leaders: 17 once led within 7 s. | None yet |
-| N307 | One sick host can hold every database back. On starved cores the lag reached 47 s. At full size, cuts once began to fail for no known reason. | None yet |
+| N354 | Once starved, a far host's patient cuts can be [missed by the standby](far-hosts-probes-leave-in-bunches.md), and the lag passes 30 s. | None yet |
+| N307 | One sick host can hold every database back. On starved cores the lag reached 47 s, and 122 after handovers. At full size, cuts once began to fail for no known reason. | None yet |
 | U1, U4 | A site of two hosts has no mirrors by default, and any host answers unmirrored at a start, in a comparison and in a long backlog. Its loss then stalls the whole image. | None yet |
 | U2 | On a full standby, deleting the snapshot that `status` names [may free too little](full-disk-ends-a-snapshot-beside-clients.md) once the source has folded its backlog. `status` then says how much to add. | None yet |
 | N282 | A comparison still [waits for the source's volumes](new-channel-waited-for-the-volumes.md) to catch up. | None yet |
@@ -146,16 +146,14 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | Id | Bug | Test |
 |---|---|---|
 | N97 | A rejoin [sends again](rejoin-resends-an-unheard-commit.md) what the standby committed just before the link was cut. | `test_a_rejoin_does_not_send_an_unheard_commit_again` |
-| K58 | Writes pause for over 2 ms beside a trim of 1 GiB, [a write of 32 MiB](h12-large-write.md) or another host's failure. A patient cut holds them for up to 0.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply`, which a busy machine fails too |
+| K58 | Beside [a write of 32 MiB](h12-large-write.md), later writes of its shard wait for all of it, 33 to 100 ms, and reads for 4 to 5. Writes also pause for over 2 ms beside a trim of 1 GiB or another host's failure. A patient cut holds them for up to 1.5 s, whatever `cut_hold_limit` says. | `test_a_large_write_holds_no_other_reply` and `…_write`, which a busy machine fails too |
 | K57, K62 | At the peak, replication [adds over 1 ms](../../docs/performance.md) to a write's p99. On a busy machine, a burst's lag was above its target. | `test_replication_adds_at_most_a_millisecond`, at a small size |
 | N196 | With 72 nodes on 32 cores, the peak gives a write [a p99 of 35 to 51 ms](../measurements/rounds-and-hedging-together.md), and cuts hold writes for up to 15 ms. | None: see the benchmark |
 | N208 | With disks of 5 ms, an unmirrored source's [median write takes 65 to 95 ms](../decisions/checksum-buffers.md). | None: see the benchmark |
 | N209 | On ext4, [reserving first writes](no-space-with-room-left.md) raised the p99 of scattered overwrites in a lab from about 10 ms to about 25. The cause is not known. | None: see the benchmark |
-| N210 | On sixty machines with a round trip of 4 ms, [the busiest host](../measurements/where-the-time-goes.md) falls seconds behind at the peak, since its client keeps only 64 writes in flight. | None: it takes separate machines |
-| N260 | At 13,500 writes a second, a write's p99.9 is [1.7 ms worse](../measurements/where-the-time-goes.md) than in 0.2.1. The cause is not known. | None: see the benchmark |
+| N210 | On sixty machines, [the busiest host's p99](../measurements/full-size-after-0.3.0.md) is 2.4 to 11 times its round trip's. It falls seconds behind if that takes over 8 ms, since its client keeps only 64 writes in flight. | None: it takes separate machines |
 | N261 | On one machine of 32 cores the peak has [no room to spare](../measurements/where-the-time-goes.md). When other tenants take some, writes and the lag fall up to 28 s behind. | None: see the benchmark |
-| N262 | A source on cold volumes held 20,000 pages a second on ext4, but [its slowest write took 2.8 s](../measurements/where-the-time-goes.md#release-030), where the aim is 0.1. It is not traced. | None: see the benchmark |
-| N263 | A move at the source raises other hosts' p99 on a shared disk from 2 ms to [23 to 43 ms](../decisions/fill-pace.md), which is more than without pacing. | None: see the benchmark |
+| N262 | At 20,000 cold pages a second, [writes queue while the disk has a slow spell](n262-cold-writes-wait-for-the-disk.md). The slowest took 0.08 to 0.27 s, where the aim is 0.1. | None: see the benchmark |
 | K60 | [A rollback's room](../decisions/rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
 | K40 | [A promotion that was killed](refused-promotion-stops-the-history.md) leaves the history without new points for ten minutes. | `AKilledPromotionDoesNotStopTheHistory` |
 | N159 | A promoted site [makes no point or snapshot](promoted-site-keeps-no-past.md) of a shard whose second copy is down. | None yet |
@@ -166,7 +164,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N315, N342 | A database's limit is escaped by new connections and by `WRITE_ZEROES` with `NO_HOLE`, doubled on two hosts, lifted by a new authority, and not reported until a client attaches. | None yet |
 | N319 | A dead host's tails stay on its neighbours' disks after a rejoin, unreported. | None yet |
 | N320 | The last node of a site to be stopped is rebuilt as if lost. | None yet |
-| N328 | On 60 and 12 machines, the lag's p99 at the peak is 879 ms, eight times its limit. | None: it takes separate machines |
+| N328 | On 60 and 12 machines, [the lag at the peak](../decisions/lag-at-full-size.md) is 105 to 125 ms at p50 and 255 to 466 at p99, where the aim is 90 and 220. It waits for the slowest machine. | None: it takes separate machines |
 | N329 | A volume with many holes backs up six times as slowly as from nbdkit. | None yet |
 
 ## Gaps in the tests
@@ -186,7 +184,8 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K74 | No tester has tried a history larger than memory, a scrub of days, or versions that are mixed within a site. [Testers' leads](leads.md) were not followed. |
 | N330 | The checks of 7 s and 30 s may fail as expected, and upgrade tests accept outages. |
 | N331 | Three checks take an unknown lag for zero. |
-| N332 | The cause of one refused run of CI is not known: `test_a_store_that_its_superblock_stopped_opens_whole`. Eight more tests have failed once, with their errors unseen. |
-| N333 | Random runs have slow volumes, but no megabytes in flight, and no bound on the lag after a loss in a backlog. |
+| N332 | Eight tests have failed once, with their errors unseen. |
+| N355 | The simulator's oracle probably misjudges a replaced machine that still runs and inherits a shard: seed 18 `--with moves` failed so on one draft. |
+| N333 | Random runs have slow volumes, but no megabytes in flight. |
 | N351 | Looser since an owner needs its local copy after a break of etcd: `Voters.AThirdWithANewDisk…` and `SoIsOne…` only read the stored vote, and two tests of `ForgottenHandover` probably pass without `a-blank-voter-abstains`. No test has a restarted node with no shard beside an emptied etcd, or a start that races a handover at 5 s. |
 | N347 | An owner that [opens its shard late](owner-stepped-down-for-an-earlier-one.md) has no scenario, nor has a backlog that [takes a snapshot's room](full-disk-ends-a-snapshot-beside-clients.md). No test opens what 0.3.0 stored, or runs it beside this version. The system tests with large writes have not run under AddressSanitizer. |

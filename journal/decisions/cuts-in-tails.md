@@ -137,4 +137,6 @@ The same burst took 106 to 320 ms at an heir with the old tails, 58 to 342 ms at
 4. **A standby that holds half of a cycle by reference** takes no spans, so an heir goes on by reference. A stand-in that has sent it a record has cured that.
 5. **A stand-in** ships what came before the owner's last restart as one cycle, since its mandate is for the last run. It also ships uncompressed, and fetches 256 KiB a round trip. With local copies it lasts only seconds.
 6. **A busy owner pings once a second,** so that second and the takeover join its last cycle. It could ping at each anchor. Anchors are also counted, not timed: where cuts are stretched to 250 ms, they are 8 s apart.
-7. None of this has been measured at full size.
+7. **A change of the volumes** in the backlog ends the trail, by reading (N353). The tester of backlogs grew them and then lost the host: nothing committed for 35 and 33 s, and commits went on with either left out.
+8. **Both neighbours restart** in the backlog, and the host is then lost. That tester saw no commit for 13 and 26 s, against 2.3. It is not traced, and may be step 3.
+9. None of this has been measured at full size.

@@ -6,7 +6,7 @@ On 60 + 12 machines the lag of 0.3.0 was 157 ms at p50 and 879 at p99. The aim w
 
 ## Method
 
-Such machines differ from one minute to the next by more than most changes gain. So `experiments/lag/turns.patch`, on db8a20b0, puts each change behind a switch, and the switches take turns of 10 s within one run.
+Such machines differ from one minute to the next by more than most changes gain. So `experiments/lag/turns.patch`, on 2d81f85b, puts each change behind a switch, and the switches take turns of 10 s within one run.
 It also traces each step of each cut. `turns_stages.py` and `turns_writes.py` read the results of `experiments/scale/separate-machines/peak.py`.
 
 There were three sittings, each on other machines, at 150,000 writes a second. Compare only within one. A backlog can spill into the next turn, and a p99 rests on 20 to 50 s.
@@ -61,7 +61,7 @@ That division was shown to gain only on eight cores, so it now begins there.
 
 | Option | Why not |
 |---|---|
-| A mirror ships for a slow host | A mirror has the records, but only the owner can place a cut. Of the 41 ms by which the last shard trailed the median in the second sitting, 21 had passed before it had placed the cut. Had every host placed within 9 ms, the last would still have taken 60 ms, not 77. |
+| A mirror ships for a slow host | A mirror has the records, but only the owner can place a cut. Of the 42 ms by which the last shard trailed the median in the second sitting, 21 had passed before it had placed the cut. Had every host placed within 9 ms, the last would still have taken 60 ms, not 77. |
 | Relaying batches still compressed | This load shrinks only to two thirds, and the partner would need the stream's state and its references. |
 | Naming a cut afterwards, from leader to leader | By arithmetic it hides 14 ms of placing. Every rule on which cuts a copy may offer would change. |
 | Two swaps in flight | A commit waits 3 ms for the last one. |
@@ -72,4 +72,4 @@ That division was shown to gain only on eight cores, so it now begins there.
 - **The report adds 27 ms that no change can take out.** A cut is [dated by an ack](../../docs/formats/shipping.md#dating-a-cut), which is the link's 17.5 ms once more, and a survey takes a few round trips. The limit of 45 ms leaves that out.
 - **A cut waits for the last of 72 machines.** In the second sitting nine tenths of the shards held a cut after 39 ms, and the last after 73. With no tail beyond that, the lag would be about 90.
   Two hosts that had lost 1.7 and 1.9 cores to other tenants were last in nearly half of the cuts. Without the six worst shards, the last still took 53 ms.
-- **The p99 is stalls of whole machines,** of 0.2 to 1.5 s, about once a minute. Both copies must hold a cut, so a commit waits for a stalled standby node for up to 0.85 s. A surge adds only 55 ms.
+- **The p99 is stalls of whole machines,** of 0.2 to 1.5 s, about once a minute in the first sitting. Both copies must hold a cut, so by reading a commit waits for a stalled standby node for up to 0.85 s. A surge adds only 55 ms.
