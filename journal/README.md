@@ -44,6 +44,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [JSON and exit codes](decisions/json.md)
 - [Keys have names and roles, and nodes spread revocations and the log among themselves](decisions/keys-and-roles.md)
 - [The lab's network](decisions/lab-link.md)
+- [Shortening the lag on sixty machines](decisions/lag-at-full-size.md)
 - [The layout of the tree](decisions/layout.md)
 - [The lease: an old owner answers nothing](decisions/lease.md)
 - [Linking, the allocator, and profile-guided builds](decisions/linking.md)
@@ -121,6 +122,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [What the fixes of format 4 cost](measurements/costs-of-format-4.md)
 - [The figures of 0.1.0](measurements/figures-of-0.1.0.md)
 - [Figures of earlier builds](measurements/figures-of-earlier-builds.md)
+- [Where the time goes at full size, in 0.3.0 and after](measurements/full-size-after-0.3.0.md)
 - [On sixty source machines](measurements/full-size.md)
 - [Where the lag went](measurements/lag.md)
 - [The lane, the new cut, the log of checksums and the vote, together](measurements/lane-cut-and-vote-together.md)
