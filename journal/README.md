@@ -309,6 +309,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An idle shard never forgot what a rejoin had sent](bugs/idle-shard-kept-what-a-rejoin-sent.md)
 - [An incremental backup reads empty space](bugs/incremental-backup-reads-holes.md)
 - [`init` gave a site of one or two hosts a single etcd member (U1, K10, U8)](bugs/init-gave-a-small-site-one-etcd-member.md)
+- [The test of an interrupted restore came within 2 MB of its bound](bugs/interrupted-restore-near-its-bound.md)
 - [`systemctl isolate` stops the engines for good (N87)](bugs/isolate-stops-the-engines.md)
 - [Two mixed images that the journal had left open (U11)](bugs/joined-databases.md)
 - [A journal that shared its blocks failed writes on a full disk (N36)](bugs/journal-shares-its-blocks.md)

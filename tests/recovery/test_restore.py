@@ -113,7 +113,12 @@ def test_an_interrupted_restore_serves_nothing_and_keeps_what_it_moved(lab):
     replace_disk(lab, "east-0")
     first = lab.spawn("restore", BIN / "tidemark", "restore", "--config", lab.config,
                       "--site", "east", "--rate", "5MB/s")
-    wait_until(lambda: "MB moved" in lab.log("restore"), "some progress")
+
+    def enough_progress() -> float:
+        moved = float(re.findall(r"([\d.]+) MB moved", lab.log("restore"))[-1])
+        assert moved >= 9  # On a busy machine, the first line may say far less.
+        return moved
+    moved = wait_until(enough_progress, "some progress")
     first.kill()
     first.wait()
     lab.kill("east-0")
@@ -122,7 +127,7 @@ def test_an_interrupted_restore_serves_nothing_and_keeps_what_it_moved(lab):
     with pytest.raises(nbd.Error):
         nbd.NBD().connect_uri(uri)
 
-    assert 0 < moved_megabytes(restore(lab)) < 132
+    assert 0 < moved_megabytes(restore(lab)) < 132 - (moved - 9)
     volume = lab.connect("east", "db000.data")
     assert all(volume.pread(len(data), at) == data for at in range(0, 128 * MIB, len(data)))
 
