@@ -524,6 +524,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [An old folder's replay did not set one block aside (N130)](bugs/replay-misses-a-block.md)
 - [A copy that was opened again just after a move lost its snapshots](bugs/restart-after-a-move-drops-snapshots.md)
 - [A restore waited for ever behind a handover that nobody could decide](bugs/restore-behind-an-undecided-handover.md)
+- [A restore called itself lossless by a seal from a backup of etcd (N356)](bugs/restore-believed-an-old-seal.md)
 - [`restore` found nothing to do, as a former owner had just woken](bugs/restore-believes-a-woken-owner.md)
 - [After a promotion by 0.1.0, `restore` took the fenced site for a silent one](bugs/restore-beside-a-fenced-site.md)
 - [`restore` blanked a database whose local copy was whole](bugs/restore-blanks-a-local-copy.md)

@@ -320,6 +320,11 @@ void judge_loss(ShardPlan& plan, const ShardFacts& facts) {
       plan.loses_because += fmt::format(". They can be kept: {} first", takeover::kAdviceToConfirm);
     }
     plan.may_get_better = true;
+  } else if (facts.awaits_confirm) {
+    plan.loses_because = fmt::format(
+        "only etcd says where its writes end, and most of etcd's members have restarted since ({})",
+        takeover::kAdviceToConfirm);
+    plan.is_final = plan.may_get_better = true;
   } else {
     plan.is_final = true;
     if (plan.received > Lsn{shard_key.end()} && rule_holds("go-on-past-what-was-shipped")) {
