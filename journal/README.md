@@ -168,6 +168,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [The promise check, 6 January 2027](reviews/promise-checks.md)
 - [What Tidemark 0.3.0 promises, and what was checked](reviews/promises.md)
 - [Testers after 0.3.0, and of its first fixes](reviews/testers-after-0.3.0.md)
+- [What testers tried of the changes for speed](reviews/testers-of-the-speed-changes.md)
 
 ## Bugs
 
