@@ -126,6 +126,7 @@ What was tried, what it gave, and why one way was chosen. [The open bugs](bugs/o
 - [On sixty source machines](measurements/full-size.md)
 - [Where the lag went](measurements/lag.md)
 - [The lane, the new cut, the log of checksums and the vote, together](measurements/lane-cut-and-vote-together.md)
+- [One machine, in 0.3.0 and after](measurements/one-machine-after-0.3.0.md)
 - [Runs on one machine](measurements/one-machine-runs.md)
 - [Power cuts on separate machines](measurements/power-cuts.md)
 - [The processor time of a write](measurements/processor-time.md)

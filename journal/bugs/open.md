@@ -27,6 +27,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 |---|---|---|
 | N93, N96 | [Three failures](seeds-from-95000001.md) whose seeds or builds were not recorded, so they cannot be replayed: twice "cut N is committed, but no disk holds it" in a rejoin, and an abort in `store/applier.cc`. | None |
 | N114 | [Two seeds](seeds-from-93000001.md) `--with rollback remove-host add-host` failed: 1044, by reading through the oracle's fault, and 1054, which never ended. Neither was replayed. | None: seeds move with the code |
+| N357 | In one of six runs of `bench host`, the load called [a read from nbdkit wrong](../measurements/one-machine-after-0.3.0.md). It may be a false alarm of the load's own check, and is not traced. | None |
 | N346 | By reading, a reload that gives up a copy looks neither at [lost blocks](../decisions/one-rule-for-the-past.md) of the copy that stays, nor at an old copy that alone has some of the past. A reload that [joins databases](joined-databases.md) and is run again after a failure only names the silent node. | None yet |
 
 ## False reports
@@ -152,6 +153,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | N208 | With disks of 5 ms, an unmirrored source's [median write takes 65 to 95 ms](../decisions/checksum-buffers.md). | None: see the benchmark |
 | N209 | On ext4, [reserving first writes](no-space-with-room-left.md) raised the p99 of scattered overwrites in a lab from about 10 ms to about 25. The cause is not known. | None: see the benchmark |
 | N210 | On sixty machines, [the busiest host's p99](../measurements/full-size-after-0.3.0.md) is 2.4 to 11 times its round trip's. It falls seconds behind if that takes over 8 ms, since its client keeps only 64 writes in flight. | None: it takes separate machines |
+| N260 | At 13,500 writes a second, a write's p99.9 was [level with 0.2.1's in two turns](n260-every-checkpoint-hurried.md), and 0.5 ms worse in the third. What the fix costs at 50,000 a second is not settled. | None: see the benchmark |
 | N261 | On one machine of 32 cores the peak has [no room to spare](../measurements/where-the-time-goes.md). When other tenants take some, writes and the lag fall up to 28 s behind. | None: see the benchmark |
 | N262 | At 20,000 cold pages a second, [writes queue while the disk has a slow spell](n262-cold-writes-wait-for-the-disk.md). The slowest took 0.08 to 0.27 s, where the aim is 0.1. | None: see the benchmark |
 | K60 | [A rollback's room](../decisions/rollback.md) is not set aside. If something else fills the disk, the standby waits. | `test_no_other_program_takes_the_room_of_a_rollback` |
