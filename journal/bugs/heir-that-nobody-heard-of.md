@@ -23,7 +23,9 @@ and `salvage` again exited 0, in 2 runs of 2. etcd now rules nothing out.
 | Let the other copy say whether it served | The heir is often the host that stays away. |
 
 **Left (N352).** The tester of backlogs then started the heir on an empty disk, with the third voter down. Both copies had answered, so `salvage` called the shard complete, in 2 runs of 2.
-The heir's write was gone with its disk. The claim was withdrawn once that voter returned. A copy with no vote should count only once the third voter has answered, but a site of two must keep a way on.
+The heir's write was gone with its disk. The claim was withdrawn once that voter returned.
+Counting a copy with no vote only once the third voter has answered was built, and ends that. But a sound copy can lack its vote too: as third voter of a promoted site of two, it replaces that with one of the new epoch.
+Two sound copies would then have waited for a dead third host, and `IsNotRuledOutByAnEtcdFromABackup` failed. So the answer must say whether that node still has its copy, which is left to try.
 
 **Tests.** `UnheardHeir.*`. `IsRuledOutByEtcdAlone` asserted the fault, and gave way to `IsNotRuledOutByAnEtcdFromABackup` and `IsRuledOutByTheOtherCopyOnAnEmptyDisk`.
 

@@ -15,7 +15,7 @@ and the others are pytest's. Ids with K were known when 0.2.0 was released, and 
 | K18 | [Two clock faults that cancel](w32-clock-faults-that-cancel.md) within one cut break the order. No fix can exist. | `test_clock_faults_that_cancel_break_no_order`, whose seeds show it only on some commits |
 | K17 | `restore --yes` and `rollback` [keep other databases' writes](w35-restore-and-dependent-writes.md) that depended on the lost ones. No fix can exist. | `test_a_rollback_keeps_the_order_across_databases` |
 | U10 | A node that returns after `rejoin --without-node` with [an older image](blank-shard-replaces-the-old-source.md) replaces the old source's, which is only set aside. | None yet |
-| N352 | If the old site returns with an etcd from a backup, an heir on an empty disk and its third voter down, `salvage` [takes the superseded owner's disk for complete](heir-that-nobody-heard-of.md). Waiting for the third voter is left to try. | None yet |
+| N352 | If the old site returns with an etcd from a backup, an heir on an empty disk and its third voter down, `salvage` [takes the superseded owner's disk for complete](heir-that-nobody-heard-of.md). A copy must be asked whether its disk was emptied. | `AnHeirIsNotRuledOutByItsOwnEmptiedDisk` |
 | N336 | A withheld database that 0.3.0 rolled back has no mark, so [a rejoin overwrites it](carry-back-over-a-rollback.md) once its disk has been restored. | None yet |
 | N279 | A full backup of 0.3.0 that has lost its `checksums` [passes for one of 0.2.1](restore-trusts-a-backup-too-far.md). The restore says that it cannot check it. | None: nothing tells the two apart |
 | U7 | The lag is [understated](freezes-that-went-unseen.md) if a machine is frozen together with all that it compares its clock with, or for under 0.1 s in all. | None yet |

@@ -7,6 +7,8 @@ from expected import check_scenario, shows
 SCENARIOS = {
     "AKilledPromotionDoesNotStopTheHistory":
         "K40: the pledge of a promotion that was killed stands for ten minutes.",
+    "AnHeirIsNotRuledOutByItsOwnEmptiedDisk":
+        "N352: a deposed disk takes the other copy's answer with no vote for a no.",
 }
 
 
